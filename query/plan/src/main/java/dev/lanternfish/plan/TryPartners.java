@@ -1,5 +1,6 @@
 package dev.lanternfish.plan;
 
+import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.type.SqlType;
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,8 +12,10 @@ import java.util.stream.Stream;
  * @param owner the column with the id of the trial that the row itself is in
  * @param size the column that says how many partners it has. NULL is none.
  * @param wanted the column that says how many passes are enough
+ * @param sharedBy if not null, rows that are equal in these columns have the same partners with the
+ *     same outcomes, so each can go on from where the others got
  */
-public record TryPartners(PlanNode input, int owner, int size, int wanted) implements TrialNode {
+public record TryPartners(PlanNode input, int owner, int size, int wanted, @Nullable List<Integer> sharedBy) implements TrialNode {
   @Override
   public List<SqlType> types() {
     return Stream.concat(input.types().stream(), Stream.of(SqlType.BIGINT, SqlType.BIGINT))

@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.statement;
 
+import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.LimitReach;
@@ -41,11 +42,27 @@ record StagedPlan(List<Fragment> fragments, List<Integer> lastFragments) {
    * row.
    */
   static boolean stopsCallsEarly(DistributedPlan plan) {
-    Predicate<Fragment> undivided = fragment -> !LimitedDealing.fits(fragment);
+    Predicate<Fragment> undivided = fragment -> !LimitedDealing.fits(fragment) && !sortsBeforeItsCalls(fragment);
     return new LimitReach(plan, undivided).ofLimits().anyMatch(ModelCall.class::isInstance)
         || plan.fragments().stream()
             .filter(undivided)
             .flatMap(fragment -> fragment.root().descendants())
             .anyMatch(PlanNode::isPaced);
+  }
+
+  /**
+   * Whether it paces calls, and has read all its input before the first. Storing that input then
+   * costs no calls, and a replay meets the same rows in the same order.
+   */
+  private static boolean sortsBeforeItsCalls(Fragment fragment) {
+    if (fragment.root().descendants().noneMatch(PlanNode::isPaced)
+        || !(fragment.root().firstCall().orElse(null) instanceof ModelCall first)) {
+      return false;
+    }
+    PlanNode node = first;
+    while (!node.inputs().isEmpty() && !(node instanceof Sort sort && sort.presorted() == 0)) {
+      node = node.inputs().getFirst();
+    }
+    return node instanceof Sort || (node instanceof RemoteSource source && !source.mergeKeys().isEmpty());
   }
 }

@@ -212,8 +212,12 @@ final class Driver {
    */
   private boolean endGroupsOrFail(int source, PendingFailure failed) {
     PendingFailure next = failed;
-    for (int i = source + 1; i < links.size() && !next.columns().isEmpty(); i++) {
+    for (int i = source + 1; i < links.size(); i++) {
       Operator operator = links.get(i).operator;
+      if (!operator.needsInput()) {
+        // It wants no more rows for now, though a gate below it has asked ahead.
+        return false;
+      }
       next = operator.endGroupsBefore(next);
       if (next == null || !operator.needsInput()) {
         return next != null;

@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.match;
 
+import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.Operator;
@@ -30,6 +31,7 @@ final class GateOperator implements Operator {
   private final @Nullable RowOrder ties;
   private final @Nullable Integer countColumn;
   private final List<SqlType> types;
+  private final List<Integer> keyColumns;
   private final RowCodec keys;
   private final RowCodec rows;
   private final Reservation memory;
@@ -49,6 +51,7 @@ final class GateOperator implements Operator {
   GateOperator(GroupGate node, OpenGroups groups, OperatorContext context) {
     types = node.input().types();
     countColumn = node.count();
+    keyColumns = node.keys();
     this.groups = groups;
     order = RowOrder.ofKeys(types, node.keys());
     ties = node.ties().isEmpty() ? null : RowOrder.ofKeys(types, node.ties());
@@ -150,6 +153,15 @@ final class GateOperator implements Operator {
   @Override
   public long pace(long lackingRows) {
     return Math.max(groups.lackingGroups(), current != null && current.isWaitingForRows() ? 1 : 0);
+  }
+
+  @Override
+  public PendingFailure endGroupsBefore(PendingFailure next) {
+    if (current != null && next.differsFrom(currentPage.getRegion(currentPosition, 1), types, keyColumns)) {
+      endGroup();
+    }
+    groups.failedAhead = next.projected(keyColumns);
+    return next.only(keyColumns);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.match;
 
+import java.util.Objects;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.PendingFailure;
@@ -28,6 +29,11 @@ final class MatchOperator extends GateSteering {
   @Override
   public @Nullable PendingFailure failedRow() {
     return groups.failedRow(group -> new Page(1, keys.decode(List.of(group.keys))));
+  }
+
+  @Override
+  public PendingFailure endGroupsBefore(PendingFailure next) {
+    return Objects.requireNonNullElse(groups.failedAhead, next.only(List.of()));
   }
 
   @Override

@@ -63,6 +63,9 @@ final class OpenGroups {
   /** Any row of that group, once one has been answered. */
   private Page rowOfFailedGroup = new Page(1);
 
+  /** The keys of the gate's next row, if that has failed in a call below it. */
+  @Nullable PendingFailure failedAhead;
+
   private boolean paced;
   private long openedGroups;
   private long takenGroups;

@@ -27,6 +27,11 @@ final class PassedRowsOperator extends GateSteering {
   }
 
   @Override
+  public PendingFailure endGroupsBefore(PendingFailure next) {
+    return next;
+  }
+
+  @Override
   public void addInput(Page page) {
     groups.answerAndKeep(page, rows);
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.stream;
 
+import dev.lanternfish.exec.PendingFailure;
 import com.google.common.math.LongMath;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.plan.Limit;
@@ -49,6 +50,11 @@ public final class LimitOperator implements Operator {
   public long pace(long lackingRows) {
     long wanted = passesDemand ? Math.min(toPass, lackingRows) : toPass;
     return wanted == 0 ? 0 : LongMath.saturatedAdd(toSkip, wanted);
+  }
+
+  @Override
+  public PendingFailure endGroupsBefore(PendingFailure next) {
+    return next;
   }
 
   @Override

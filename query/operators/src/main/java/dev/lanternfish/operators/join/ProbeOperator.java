@@ -1,5 +1,6 @@
 package dev.lanternfish.operators.join;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.exec.Operator;
@@ -54,7 +55,11 @@ final class ProbeOperator implements Operator {
               : join.mixesRounds() ? asRound(probe(page)) : probe(page);
     } else if (!join.hasRounds()) {
       files().left().add(page);
-    } else if (rounds().add(page) || join.isInTrial()) {
+    } else if (join.isInTrial()) {
+      // The round starts after a turn that brings no more rows.
+      var _ = rounds().add(page);
+      output = Pages.none();
+    } else if (rounds().add(page)) {
       output = asRound(spilledJoin().joinRound());
     }
   }
@@ -78,7 +83,20 @@ final class ProbeOperator implements Operator {
       output = null;
       return Pages.PAUSE;
     }
+    if (join.isInTrial() && startRound()) {
+      return Pages.PAUSE;
+    }
     return join.built().isDone() && advance(join.built().resultNow()) ? Pages.PAUSE : null;
+  }
+
+  /** Joins the rows that wait for their round to fill, and says whether there are any. */
+  @CanIgnoreReturnValue
+  private boolean startRound() {
+    if (rounds == null || rounds.isEmpty()) {
+      return false;
+    }
+    output = asRound(spilledJoin().joinRound());
+    return true;
   }
 
   /** Moves to the next phase if it can, and says whether it did. */
@@ -156,7 +174,8 @@ final class ProbeOperator implements Operator {
 
   @Override
   public PendingFailure endGroupsBefore(PendingFailure next) {
-    return join.hasSpilled() ? next.only(List.of()) : next;
+    startRound();
+    return join.hasSpilled() && !join.hasRounds() ? next.only(List.of()) : next;
   }
 
   @Override

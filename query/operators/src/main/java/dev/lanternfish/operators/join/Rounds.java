@@ -42,6 +42,10 @@ final class Rounds {
     return heldRows >= (paced ? wantedRows : UNPACED_ROWS + joinedRows);
   }
 
+  boolean isEmpty() {
+ return heldRows == 0;
+ }
+
   /** This round's files. The next starts empty. */
   RightSide.Spilled take() {
     RightSide.Spilled round = files;

@@ -32,11 +32,17 @@ final class TrialLevel {
   /** Of the node's pool. The more trials it holds, the more calls can be under way. */
   private static final double MAX_POOL_SHARE = 0.05;
 
+  /** Searches that share partners repeat each other's trials until those are settled. */
+  private static final int MOST_REPEATS = 16_384;
+
   private final long slack;
   private final Map<Long, Trial> open = new HashMap<>();
 
   /** Those that may be able to open a trial. */
   private final SequencedSet<TrialSearch> eager = new LinkedHashSet<>();
+
+  /** Those that wait until fewer trials are under way. */
+  private final SequencedSet<TrialSearch> behind = new LinkedHashSet<>();
 
   /** Those whose owner is a guess, and which may therefore wait for slack. */
   private final Set<TrialSearch> guessed = new LinkedHashSet<>();
@@ -65,8 +71,8 @@ final class TrialLevel {
     payer = context;
   }
 
-  TrialSearch begin(@Nullable Trial owner, byte[] row, long size, long wanted) {
-    TrialSearch search = new TrialSearch(this, owner, row, size, wanted);
+  TrialSearch begin(@Nullable Trial owner, byte[] row, long size, long wanted, @Nullable SharedProgress progress) {
+ TrialSearch search = new TrialSearch(this, owner, row, size, wanted, progress);
     searches++;
     bytes += SEARCH_BYTES + row.length;
     if (owner != null) {
@@ -84,9 +90,12 @@ final class TrialLevel {
     eager.addAll(guessed);
     guessed.removeIf(search -> requireNonNull(search.owner).needed);
     List<Trial> trials = new ArrayList<>();
-    for (long size = 0; size < PAGE_BYTES && trials.size() < PAGE_ROWS && !eager.isEmpty(); ) {
+    for (long size = 0; size < PAGE_BYTES && trials.size() < PAGE_ROWS && findEager(); ) {
       TrialSearch search = eager.getFirst();
-      if (search.canOpen() && (hasRoom || search.isIdle())) {
+      search.catchUp();
+      if (search.canOpen() && search.wouldRepeat() && isCrowded()) {
+        behind.add(eager.removeFirst());
+      } else if (search.canOpen() && (hasRoom || search.isIdle())) {
         trials.add(openTrial(search));
         size += search.row.length;
       } else {
@@ -94,6 +103,17 @@ final class TrialLevel {
       }
     }
     return trials;
+  }
+
+  private boolean findEager() {
+    if (eager.isEmpty() && !behind.isEmpty() && !isCrowded()) {
+      eager.add(behind.removeFirst());
+    }
+    return !eager.isEmpty();
+  }
+
+  private boolean isCrowded() {
+    return open.size() - borrowed >= MOST_REPEATS;
   }
 
   Trial openTrial(TrialSearch search) {

@@ -42,7 +42,7 @@ public final class TrialOperators implements OperatorPlanner {
     return switch (node) {
       case TryCandidates opener -> {
         TrialLevel level = register(opener, new TrialLevel(slack / opener.copies()));
-        TrialSearch search = level.begin(null, new byte[0], Limit.ALL, 0);
+        TrialSearch search = level.begin(null, new byte[0], Limit.ALL, 0, null);
         candidates.put(opener, search);
         // A buffer would hide from paced calls below how many rows are still wanted.
         yield (opener.input().isPaced() ? input : planner.buffer(input, 1))

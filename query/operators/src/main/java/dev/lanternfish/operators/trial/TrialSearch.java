@@ -40,6 +40,7 @@ final class TrialSearch {
 
   private final TrialLevel level;
   private final long size;
+  private final @Nullable SharedProgress progress;
   private final ArrayDeque<Trial> unsettled = new ArrayDeque<>();
   private final ArrayDeque<Trial> notDue = new ArrayDeque<>();
 
@@ -59,7 +60,8 @@ final class TrialSearch {
   private boolean anyFailed;
   private boolean over;
 
-  TrialSearch(TrialLevel level, @Nullable Trial owner, byte[] row, long size, long wanted) {
+  TrialSearch(TrialLevel level, @Nullable Trial owner, byte[] row, long size, long wanted, @Nullable SharedProgress progress) {
+    this.progress = progress;
     this.level = level;
     this.owner = owner;
     this.row = row;
@@ -114,6 +116,25 @@ final class TrialSearch {
     return inTies;
   }
 
+  /** Takes over what other searches have found, if it has no trials under way. */
+  void catchUp() {
+    if (progress != null && !over && isIdle() && Math.min(size, progress.settled()) > opened) {
+      opened = Math.min(size, progress.settled());
+      int passes = (int) Math.min(wanted, progress.passesUpTo(opened));
+      passed = passes;
+      dueUnrejected = passes;
+      settledPasses = passes;
+      rejected = opened - passes;
+      lastPass = progress.lastOf(passes);
+      advance();
+    }
+  }
+
+  /** Whether it should wait to take over the outcomes of trials that are under way. */
+  boolean wouldRepeat() {
+    return progress != null && isIdle() && isNeeded();
+  }
+
   boolean canOpen() {
     if (over || anyFailed || opened >= size) {
       return false;
@@ -157,6 +178,9 @@ final class TrialSearch {
         && next.due
         && (next.outcome == Trial.Outcome.PASSED || next.outcome == Trial.Outcome.REJECTED)) {
       endTiesUnless(next.tied);
+      if (progress != null) {
+        progress.note(next.number, next.outcome == Trial.Outcome.PASSED);
+      }
       level.forget(unsettled.remove());
       if (next.outcome == Trial.Outcome.PASSED) {
         settledPasses++;

@@ -1,5 +1,9 @@
 package dev.lanternfish.operators.trial;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
@@ -14,10 +18,17 @@ import org.jspecify.annotations.Nullable;
 
 /** Begins a search for each row, and repeats the row for each trial that the search opens. */
 final class TryPartnersOperator implements Operator {
+  private static final int REMEMBERED_GROUPS = 1024;
+
   private final TryPartners node;
   private final TrialLevel owners;
   private final TrialLevel level;
   private final RowCodec codec;
+  private final @Nullable RowCodec groups;
+
+  /** The least recently used comes first. */
+  private final SequencedMap<Slice, SharedProgress> progress = new LinkedHashMap<>(16, 0.75f, true);
+
   private boolean inputEnded;
 
   TryPartnersOperator(
@@ -26,6 +37,7 @@ final class TryPartnersOperator implements Operator {
     this.node = node;
     this.owners = owners;
     this.level = level;
+    groups = node.sharedBy() == null ? null : new RowCodec(node.input().types(), node.sharedBy());
     codec = RowCodec.ofAllColumns(node.input().types());
   }
 
@@ -43,9 +55,19 @@ final class TryPartnersOperator implements Operator {
             owner,
             codec.encode(page, position),
             count(page.getBlock(node.size()), position),
-            count(page.getBlock(node.wanted()), position));
+            count(page.getBlock(node.wanted()), position), progressOf(page, position));
       }
     }
+  }
+
+  private @Nullable SharedProgress progressOf(Page page, int position) {
+    if (groups == null) {
+      return null;
+    }
+    if (progress.size() > REMEMBERED_GROUPS) {
+      progress.pollFirstEntry();
+    }
+    return progress.computeIfAbsent(Slices.wrappedBuffer(groups.encode(page, position)), _ -> new SharedProgress());
   }
 
   private static long count(Block counts, int position) {

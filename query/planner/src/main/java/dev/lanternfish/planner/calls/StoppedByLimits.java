@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.planner.algebra.RowNumbers;
+import dev.lanternfish.plan.logical.Term;
 import com.google.common.collect.Sets;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.Pace;
@@ -28,23 +30,57 @@ public record StoppedByLimits(Rel plan, Estimator estimator) {
    */
   public boolean keepsThePromise() {
     return SharedQueries.nodes(plan).stream()
-        .filter(StoppedByLimits::isLimit)
-        .allMatch(StoppedByLimits::isTight);
+        .allMatch(node -> looseCalls(node).isEmpty());
+  }
+
+  /** All the calls below a node, if it is a LIMIT that may let some make too many. */
+  private static List<Rel> looseCalls(Rel node) {
+    if (!isLimitOrCount(node) || (isLimit(node) && isTight(node))) {
+      return List.of();
+    }
+    Rel rows =
+        node instanceof Rel.Filter(Rel.Window window, _)
+            ? GatedCalls.of(window.input()).map(gated -> gated.calls().input()).orElse(window)
+            : node;
+    return SharedQueries.nodes(rows).stream().filter(Rel.Calls.class::isInstance).toList();
+  }
+
+  /** Whether it is a LIMIT, or what is left of one that holds for each outer row. */
+  public static boolean isLimitOrCount(Rel node) {
+    return isLimit(node)
+        || (node instanceof Rel.Filter(Rel.Window window, Term kept)
+            
+            && RowNumbers.bounds(window, kept).findAny().isPresent());
   }
 
   private static boolean isTight(Rel limit) {
-    List<Rel> stream = pacedBy(limit);
-    return callsIn(stream).count() == CallSites.calls(limit).count()
-        && stream.stream()
-            .filter(
-                node ->
-                    node instanceof Rel.Aggregate
-                        || node instanceof Rel.Window
-                        || node instanceof Rel.FirstPassing)
+    return pacesAll(limit)
+        && groupsIn(limit)
             .map(node -> GatedCalls.of(node).map(gated -> gated.calls().input()).orElse(node))
             .flatMap(CallSites::calls)
             .findAny()
             .isEmpty();
+  }
+
+  /** Whether all that it wastes is the way to the row that ends its last group. */
+  private static boolean onlyReadsAhead(Rel node) {
+    return node instanceof Rel.Limit limit
+        && limit.offset() == 0
+        && pacesAll(limit)
+        && groupsIn(limit).count() == 1
+        // Of a union's rows, a set operation or a full join may drop any number that passed.
+        && Rels.nodes(limit).stream().noneMatch(Rel.SetOperation.class::isInstance);
+  }
+
+  private static boolean pacesAll(Rel limit) {
+    return callsIn(pacedBy(limit)).count() == CallSites.calls(limit).count();
+  }
+
+  /** The nodes between a LIMIT and its calls that take rows in groups. */
+  private static Stream<Rel> groupsIn(Rel limit) {
+    return pacedBy(limit).stream()
+        .filter(node -> node instanceof Rel.Aggregate || node instanceof Rel.Window)
+        .filter(node -> CallSites.calls(node).findAny().isPresent());
   }
 
   /** Whether another plan has trials, stops every call that this one stops, and is affordable. */
@@ -57,7 +93,10 @@ public record StoppedByLimits(Rel plan, Estimator estimator) {
                         ? Trials.chain(kept).stream()
                         : Stream.empty())
             .toList();
-    double atStake = unreached(plan).stream().mapToDouble(this::inputs).sum();
+    double atStake =
+        SharedQueries.nodes(plan).stream().filter(node -> !onlyReadsAhead(node)).mapToDouble(node -> looseCalls(node).stream().mapToDouble(this::inputs).sum())
+            .max()
+            .orElse(0);
     return !trials.isEmpty()
         && written(unreached(plan)).containsAll(written(unreached(other)))
         && written(unlimited(plan)).containsAll(written(unlimited(other)))

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.candidates;
 
+import dev.lanternfish.plan.Limit;
+import com.google.common.collect.Streams;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
@@ -35,12 +37,17 @@ final class CandidateGroups {
     foresight = new Foresight(rows.unknowns());
     keys =
         aggregate.keys().stream()
-            .map(key -> new Assignment(key.variable(), keyed.of(key.value())))
+            .map(key -> new Assignment(isSpelledByAnswers(key) ? key.variable().fresh() : key.variable(), keyed.of(key.value())))
             .toList();
   }
 
+  private boolean isSpelledByAnswers(Assignment key) {
+    return key.value().type().hasSpellings()
+        && !(rows.areCertain() && rows.unknowns().isPlain(rows.inline(key.value())));
+  }
+
   /**
-   * Empty if answers make the groups, or could decide whether a key is spelled 5.0 or 5.00.
+   * Empty if answers make the groups.
    *
    * @param having a condition on the groups
    */
@@ -48,10 +55,6 @@ final class CandidateGroups {
     return input
         .keyedBy(aggregate.keyValues())
         .filter(_ -> !aggregate.keys().isEmpty())
-        .filter(
-            _ ->
-                input.areCertain()
-                    || aggregate.keyValues().stream().noneMatch(key -> key.type().hasSpellings()))
         .map(keyed -> new CandidateGroups(aggregate, keyed).groups(having));
   }
 
@@ -79,6 +82,16 @@ final class CandidateGroups {
         }
       }
     }
+    Streams.forEachPair(
+        aggregate.keys().stream(),
+        keys.stream(),
+        (written, key) -> {
+          if (isSpelledByAnswers(written)) {
+            Term first = total(Partners.anyValue(rows.inline(written.value())), Logic.TRUE, Partners.ONE, List.of());
+            rows.unknowns().equate(first, key.variable());
+            values.put(written.variable(), first);
+          }
+        });
     exists = exists == null ? anyPasses(Logic.TRUE) : exists;
     Candidates groups =
         Candidates.of(rows.unknowns(), new Rel.Aggregate(rows.rel(), keys, List.copyOf(plainCalls)))
@@ -97,13 +110,18 @@ final class CandidateGroups {
     return Logic.or(
         List.of(
             sure.equals(Logic.FALSE) ? sure : Partners.anyOf(count("sure_rows", sure)),
-            Logic.and(List.of(Partners.anyOf(size), Partners.anyOf(search.passes())))));
+            Logic.and(List.of(filter.equals(Logic.TRUE) ? filter : Partners.anyOf(size), Partners.anyOf(search.passes())))));
   }
 
   private Term total(Rel.AggregateValue call, Term filter) {
+    List<Ordering> best = bestFirst(call);
+    return total(call, filter, best.isEmpty() ? Terms.bigint(Limit.ALL) : Partners.ONE, best);
+  }
+
+  /** Over the first rows to pass, in an order. */
+  private Term total(Rel.AggregateValue call, Term filter, Term wanted, List<Ordering> order) {
     Term test = rows.testing(List.of(filter)).test();
     Term size = count("rows", foresight.mayPass(filter));
-    List<Ordering> best = bestFirst(call);
     var unfiltered =
         new Rel.AggregateValue(
             call.variable(),
@@ -112,8 +130,8 @@ final class CandidateGroups {
             call.distinct(),
             null,
             call.orderBy());
-    return members(filter, best, Stream.concat(Stream.of(test), termsOf(call).stream()).toList())
-        .first(size, best.isEmpty() ? size : Partners.ONE, test, List.of(unfiltered))
+    return members(filter, order, Stream.concat(Stream.of(test), termsOf(call).stream()).toList())
+        .first(size, wanted, test, List.of(unfiltered))
         .results()
         .getLast();
   }

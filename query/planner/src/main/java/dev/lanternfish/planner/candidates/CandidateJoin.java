@@ -50,7 +50,8 @@ record CandidateJoin(Candidates left, Candidates right, List<Equality> keys, Lis
     }
     List<Term> conjuncts = Logic.conjuncts(join.condition());
     CandidateJoin sides = on(conjuncts, left, right);
-    if (!sides.isWorthTrying(estimator)) {
+    boolean searchesOnce = !join.kind().putsOutPairs() && sides.others.isEmpty();
+    if (!searchesOnce && !sides.isWorthTrying(estimator)) {
       return Optional.empty();
     }
     return switch (join.kind()) {
@@ -190,12 +191,12 @@ record CandidateJoin(Candidates left, Candidates right, List<Equality> keys, Lis
       return anyPartner(left.rel(), partners, mayMatch());
     }
     Listed listed = list(partners);
-    Term found =
-        Partners.anyOf(listed.partners.first(listed.size, Partners.ONE, test, List.of()).passes());
+    Lookup search = others.isEmpty() ? listed.partners.sharedSearch(listed.size, Partners.ONE, test) : listed.partners.first(listed.size, Partners.ONE, test, List.of());
+    Term found = Partners.anyOf(search.passes());
     Searched sure = anyPartner(listed.rows, partners, foresight().mustPass(test));
     Searched possible =
         mayMatch().equals(Logic.TRUE)
-            ? new Searched(sure.rows, Partners.anyOf(listed.size))
+            ? new Searched(sure.rows, Logic.not(Logic.isNull(listed.size)))
             : anyPartner(sure.rows.rel(), partners, mayMatch());
     return new Searched(
         possible.rows, Logic.or(List.of(sure.found, Logic.and(List.of(possible.found, found)))));

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.candidates;
 
+import dev.lanternfish.plan.Limit;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.FunctionKind;
@@ -27,12 +28,9 @@ import java.util.stream.Stream;
 
 /**
  * A window keeps its candidates, and gives each its place among them. A function that depends on
- * answers is a lookup in the places around it. An OFFSET is a test of such a function.
+ * answers is a lookup in the places around it. A LIMIT is a test of such a function.
  */
 final class CandidateWindows {
-  /** How many rows a search is taken to try for each that passes. */
-  private static final double TRIALS_PER_PASS = 4;
-
   private final Rel.Window window;
   private final Candidates rows;
   private final Estimator estimator;
@@ -85,7 +83,7 @@ final class CandidateWindows {
   static Optional<Candidates> of(
       Rel.Window window, Candidates input, Term kept, Estimator estimator) {
     if (input.areCertain()
-        && input.keyedBy(Rels.terms(window)).orElse(null) instanceof Candidates.Keyed plain) {
+        && input.knowing(Rels.terms(window)).orElse(null) instanceof Candidates.Keyed plain) {
       return Optional.of(plain.under(window).where(input.inline(kept)));
     }
     List<Term> keys = new ArrayList<>(window.partitionBy());
@@ -95,8 +93,8 @@ final class CandidateWindows {
         .flatMap(keyed -> new CandidateWindows(window, keyed, estimator).where(kept));
   }
 
-  /** The rows after the first so many. Their order must be in plain terms. */
-  static Optional<Candidates> after(long offset, Candidates input, Estimator estimator) {
+  /** The rows that a LIMIT or an OFFSET keeps. Their order must be in plain terms. */
+  static Candidates within(Rel.Limit limit, Candidates input, Estimator estimator) {
     List<Ordering> order = Rels.order(input.rel());
     Map<Term, Term> keys = new HashMap<>();
     order.forEach(key -> keys.put(key.value(), key.value()));
@@ -105,12 +103,14 @@ final class CandidateWindows {
             new Rel.Window(input.rel(), List.of(), order, List.of()),
             new Candidates.Keyed(input, keys),
             estimator);
-    Term skipped = Terms.bigint(offset);
-    Candidates later =
-        all.rows
-            .where(Logic.compare(all.place, ">", skipped))
-            .where(Logic.compare(all.passesBefore(all.place, skipped), "=", skipped));
-    return Optional.of(all.inOrder(later)).filter(_ -> all.isWorth(offset * TRIALS_PER_PASS));
+    boolean ends = limit.count() != Limit.ALL;
+    Term skipped = Terms.bigint(limit.offset());
+    Term counted = ends ? Terms.bigint(limit.rowsRead()) : skipped;
+    Term before = all.passesBefore(all.place, counted);
+    return all.inOrder(
+        (ends ? all.rows.testingFirst(Logic.compare(before, "<", counted)) : all.rows)
+            .where(limit.offset() > 0 ? Logic.compare(all.place, ">", skipped) : Logic.TRUE)
+            .where(Logic.compare(before, ">=", skipped)));
   }
 
   private Optional<Candidates> where(Term kept) {
@@ -135,8 +135,7 @@ final class CandidateWindows {
       Term late =
           Logic.compare(valued.inline(window.calls().getFirst().variable()), ">", bound.get());
       valued =
-          new Candidates(rows.unknowns(), rows.rel(), valued.values(), List.of())
-              .testing(List.of(Logic.not(Logic.isTrue(late)), rows.test()));
+          valued.testingFirst(Logic.not(Logic.isTrue(late)));
     }
     return Optional.of(inOrder(valued.where(valued.inline(kept))));
   }
@@ -155,27 +154,22 @@ final class CandidateWindows {
    */
   private Optional<Term> valueOf(Rel.WindowValue call, Optional<Term> bound) {
     return switch (call.function()) {
-      case "row_number" -> number(place, bound);
-      case "rank" -> number(firstPeer, bound);
+      case "row_number" -> Optional.of(number(place, bound));
+      case "rank" -> Optional.of(number(firstPeer, bound));
       case "lag" -> shifted(call, "-", arithmetic(place, "-", Partners.ONE));
       case "lead" -> shifted(call, "+", arithmetic(size, "-", place));
       default -> total(call);
     };
   }
 
-  private Optional<Term> number(Variable ownPlace, Optional<Term> bound) {
-    double passes =
-        bound
-            .map(term -> term instanceof Term.Literal(_, Long count) ? count.doubleValue() : 1.0)
-            .orElse(partitionRows);
+  private Term number(Variable ownPlace, Optional<Term> bound) {
     Term wanted = bound.map(CandidateWindows::asBigint).orElse(ownPlace);
-    return Optional.of(arithmetic(passesBefore(ownPlace, wanted), "+", Partners.ONE))
-        .filter(_ -> isWorth(passes * TRIALS_PER_PASS));
+    return arithmetic(passesBefore(ownPlace, wanted), "+", Partners.ONE);
   }
 
   private Term passesBefore(Variable ownPlace, Term wanted) {
     return neighbours
-        .first(arithmetic(ownPlace, "-", Partners.ONE), wanted, rows.test(), List.of())
+        .sharedSearch(arithmetic(ownPlace, "-", Partners.ONE), wanted, rows.test())
         .passes();
   }
 
@@ -195,12 +189,7 @@ final class CandidateWindows {
     Term found = Logic.compare(room, ">=", distance);
     if (!rows.areCertain()) {
       Lookup search =
-          neighbours.lookup(
-              number -> arithmetic(place, direction, number),
-              room,
-              distance,
-              rows.test(),
-              List.of());
+          neighbours.search(number -> arithmetic(place, direction, number), room, distance, rows.test());
       found = Logic.compare(search.passes(), "=", distance);
       distance = search.last();
     }

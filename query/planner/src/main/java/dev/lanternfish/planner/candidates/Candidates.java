@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.candidates;
 
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -103,6 +104,11 @@ record Candidates(Unknowns unknowns, Rel rel, Map<Variable, Term> values, List<T
         unknowns, rel, values, Stream.concat(conditions.stream(), named).toList());
   }
 
+  /** Adds a condition that comes before the others. */
+  Candidates testingFirst(Term condition) {
+    return new Candidates(unknowns, rel, values, List.of()).testing(List.of(condition, test()));
+  }
+
   /** Adds a condition, and drops the candidates that no answer can save. */
   Candidates where(Term condition) {
     List<Term> now = new ArrayList<>();
@@ -124,10 +130,19 @@ record Candidates(Unknowns unknowns, Rel rel, Map<Variable, Term> values, List<T
    * and raises its error only in a row that meets the conditions. Empty if one takes an answer.
    */
   Optional<Keyed> keyedBy(List<Term> terms) {
+    return withPlain(terms, unknowns::comparable);
+  }
+
+  /** The same for terms whose very values are used. */
+  Optional<Keyed> knowing(List<Term> terms) {
+    return withPlain(terms, term -> term);
+  }
+
+  private Optional<Keyed> withPlain(List<Term> terms, UnaryOperator<Term> standIn) {
     Map<Term, Term> keys = new LinkedHashMap<>();
     List<Term> checks = new ArrayList<>();
     for (Term term : terms) {
-      if (!(unknowns.asPlain(inline(term)).orElse(null) instanceof Term plain)) {
+      if (!(unknowns.asPlain(standIn.apply(inline(term))).orElse(null) instanceof Term plain)) {
         return Optional.empty();
       }
       boolean safe = areCertain() || Terms.cannotFail(plain);

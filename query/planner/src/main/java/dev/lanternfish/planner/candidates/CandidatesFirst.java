@@ -1,5 +1,10 @@
 package dev.lanternfish.planner.candidates;
 
+import dev.lanternfish.planner.cost.Estimate;
+import dev.lanternfish.planner.algebra.ModelPredicates;
+import dev.lanternfish.planner.algebra.RowNumbers;
+import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.planner.calls.StoppedByLimits;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelFunction;
@@ -48,7 +53,13 @@ public final class CandidatesFirst {
   /** By id. Copies of a random answer share a site, and so their key. */
   private final List<Object> sites = new ArrayList<>();
 
-  private CandidatesFirst() {}
+  private final Estimator estimator;
+  private final boolean job;
+
+  private CandidatesFirst(Estimator estimator, boolean job) {
+ this.job = job;
+    this.estimator = estimator;
+  }
 
   public static Rel apply(Rel rel, List<Variable> outputs, Estimator estimator, boolean job) {
     if (!suits(rel, job)) {
@@ -57,7 +68,7 @@ public final class CandidatesFirst {
     // All readers of a shared query must get the same rows, so all or none may take candidates.
     Set<SharedQuery> whole = new HashSet<>();
     while (true) {
-      var rule = new CandidatesFirst();
+      var rule = new CandidatesFirst(estimator, job);
       var lister =
           new ListCandidates(
               estimator, query -> query.parameters().isEmpty() && !whole.contains(query));
@@ -111,12 +122,9 @@ public final class CandidatesFirst {
     if (rel instanceof Rel.Recursive) {
       return rel;
     }
-    if (rel instanceof Rel.Limit limit
-        && limit.count() != Limit.ALL
-        && Rels.free(limit).isEmpty()
-        && SharedQueries.nodes(limit).stream().noneMatch(CandidatesFirst::mayBeEndless)) {
+    if (StoppedByLimits.isLimitOrCount(rel) && Rels.free(rel).isEmpty() && SharedQueries.nodes(rel).stream().noneMatch(CandidatesFirst::mayBeEndless)) {
       int sitesBefore = sites.size();
-      if (inTrials(limit, needed, lister).orElse(null) instanceof Rel tried) {
+      if (inTrials(rel, needed, lister).orElse(null) instanceof Rel tried) {
         return tried;
       }
       sites.subList(sitesBefore, sites.size()).clear();
@@ -131,18 +139,17 @@ public final class CandidatesFirst {
   }
 
   /** The candidates are sorted by as many of the keys as take no answers. */
-  private Optional<Rel> inTrials(Rel.Limit limit, Set<Variable> needed, ListCandidates lister) {
-    List<Ordering> order = limit.input() instanceof Rel.Sort sort ? sort.orderBy() : List.of();
-    Optional<Candidates> listed = lister.of(limit.input());
+  private Optional<Rel> inTrials(Rel top, Set<Variable> needed, ListCandidates lister) {
+    Rel input = top instanceof Rel.Limit limit ? limit.input() : top;
+    List<Ordering> order = input instanceof Rel.Sort sort ? sort.orderBy() : List.of();
+    Optional<Candidates> listed = lister.of(input);
     int sortedKeys = order.size();
     while (listed.isEmpty()
         && sortedKeys > 1
         && order.stream().noneMatch(key -> Terms.isVolatile(key.value()))) {
-      listed =
-          lister.of(
-              new Rel.Sort(((Rel.Sort) limit.input()).input(), order.subList(0, --sortedKeys)));
+      listed = lister.of(new Rel.Sort(((Rel.Sort) input).input(), order.subList(0, --sortedKeys)));
     }
-    if (listed.isEmpty() || !lister.looksUp(listed.get())) {
+    if (listed.isEmpty() || !lister.looksUp(listed.get()) || takesAll(top, listed.get())) {
       return Optional.empty();
     }
     Candidates rows = listed.get();
@@ -161,7 +168,7 @@ public final class CandidatesFirst {
     UnaryOperator<Term> bind = term -> rows.unknowns().rebind(rows.inline(term), renamed);
     Term test = rows.unknowns().rebind(rows.test(), renamed);
     if (sortedKeys == order.size()) {
-      chain.keep(test, Pace.AHEAD);
+      chain.keep(test, top instanceof Rel.Limit ? Pace.AHEAD : Pace.NONE);
     } else {
       chain.keepSorted(
           test,
@@ -173,10 +180,38 @@ public final class CandidatesFirst {
               .map(key -> key.withValue(bind.apply(key.value())))
               .toList());
     }
-    chain.limit(limit);
-    List<Variable> columns = List.copyOf(Sets.intersection(Rels.variables(limit), needed));
+    if (top instanceof Rel.Limit limit) {
+ chain.limit(limit);
+}
+    List<Variable> columns = List.copyOf(Sets.intersection(Rels.variables(top), needed));
     List<Term> values = chain.valuesOf(columns.stream().map(bind).toList());
     return chain.rows().map(kept -> Rels.compute(kept, Assignment.zip(columns, values)));
+  }
+
+  /** Whether a LIMIT wants every candidate, so that the workers can share out all the calls. */
+  private boolean takesAll(Rel top, Candidates rows) {
+    if (top instanceof Rel.Filter(Rel.Window window, Term kept)) {
+      long count = RowNumbers.highestKept(window, kept);
+      Estimate all = estimator.of(ModelPredicates.leftOut(window.input()));
+      // A job's pieces are worth more than the rows of a group that it might spare.
+      return count != Limit.ALL && (job || all.rows() <= all.distinct(window.partitionBy()) * count);
+    }
+    return top instanceof Rel.Limit limit && limit.offset() == 0 && mostRows(rows.rel()) <= limit.count();
+  }
+
+  /** It counts on no condition, since a guess of too few rows would cost calls. */
+  private double mostRows(Rel rel) {
+    return estimator
+        .of(
+            SharedQueries.everywhere(
+                rel, each -> Rels.rewrite(each, node -> switch (node) {
+                  case Rel.Filter filter -> filter.input();
+                  case Rel.Join join when join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI -> join.left();
+                  case Rel.Join join when join.kind() == JoinKind.INNER ->
+                      new Rel.Join(JoinKind.FULL, join.left(), join.right(), join.condition());
+                  default -> node;
+                })))
+        .rows();
   }
 
   private CallSite siteOf(Term.ModelAnswer call) {

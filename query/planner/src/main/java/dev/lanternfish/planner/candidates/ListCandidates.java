@@ -106,14 +106,13 @@ final class ListCandidates {
       case Rel.Barrier view when input.areCertain() && !(view.secret() && looksUp(input)) ->
           under(node, input);
       case Rel.Limit _ when input.areCertain() -> under(node, input);
-      case Rel.Limit limit when limit.count() == Limit.ALL && limit.offset() > 0 ->
-          CandidateWindows.after(limit.offset(), input, estimator);
+      case Rel.Limit limit when !limit.keepsAll() -> Optional.of(CandidateWindows.within(limit, input, estimator));
       default -> Optional.empty();
     };
   }
 
   private static Optional<Candidates> under(Rel node, Candidates input) {
-    return input.keyedBy(Rels.terms(node)).map(keyed -> keyed.under(node));
+    return input.knowing(Rels.terms(node)).map(keyed -> keyed.under(node));
   }
 
   /** Whether any condition or value takes other rows than the candidate's own. */

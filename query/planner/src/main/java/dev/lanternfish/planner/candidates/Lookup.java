@@ -13,9 +13,10 @@ import java.util.stream.Stream;
  * Tries some of a row's partners in turn, until enough have passed a test.
  *
  * @param partners a relation without calls, whose variables only this lookup uses
- * @param link true for a row and its partner of that {@code number}, and for no other partner
+ * @param link equalities of the row's group with its partners', and last that of one's place
  * @param number counts the row's partners from 1 to {@code size}
  * @param wanted how many passes are enough
+ * @param shared whether all the rows of a group try the same partners with the same outcomes
  * @param passes how many there were
  * @param last the number of the last that passed, or 0
  * @param calls aggregates of those that passed
@@ -25,8 +26,7 @@ record Lookup(
     Term link,
     Variable number,
     Term size,
-    Term wanted,
-    Term test,
+    Term wanted, Term test, boolean shared,
     Variable passes,
     Variable last,
     List<Rel.AggregateValue> calls) {
@@ -48,7 +48,7 @@ record Lookup(
         number,
         replace.apply(size),
         replace.apply(wanted),
-        replace.apply(test),
+        replace.apply(test), shared,
         passes.fresh(),
         last.fresh(),
         callsOver(replace));

@@ -44,15 +44,20 @@ record Partners(Candidates rows, List<Equality> keys, Variable place) {
 
   /** Tries the group from its start. The test and the calls are about the original rows. */
   Lookup first(Term size, Term wanted, Term test, List<Rel.AggregateValue> calls) {
-    return lookup(number -> number, size, wanted, test, calls);
+    return lookup(number -> number, size, wanted, test, false, calls);
+  }
+
+  /** The same without calls, for a test that is not about the row that looks. */
+  Lookup sharedSearch(Term size, Term wanted, Term test) {
+    return lookup(number -> number, size, wanted, test, true, List.of());
   }
 
   /** Tries the places that a function gives for the numbers from 1 to {@code size}. */
-  Lookup lookup(
-      UnaryOperator<Term> placeOf,
-      Term size,
-      Term wanted,
-      Term test,
+  Lookup search(UnaryOperator<Term> placeOf, Term size, Term wanted, Term test) {
+    return lookup(placeOf, size, wanted, test, false, List.of());
+  }
+
+  private Lookup lookup(UnaryOperator<Term> placeOf, Term size, Term wanted, Term test, boolean shared,
       List<Rel.AggregateValue> calls) {
     Variable number = new Variable("partner", SqlType.BIGINT);
     Unknowns unknowns = rows.unknowns();
@@ -77,7 +82,7 @@ record Partners(Candidates rows, List<Equality> keys, Variable place) {
             number,
             size,
             wanted,
-            unknowns.rebind(test, renamed),
+            unknowns.rebind(test, renamed), shared,
             new Variable("passes", SqlType.BIGINT),
             new Variable("last", SqlType.BIGINT),
             ((Rel.Aggregate) Rels.copy(totals, new HashMap<>())).calls()));
@@ -85,15 +90,11 @@ record Partners(Candidates rows, List<Equality> keys, Variable place) {
 
   /** A value of the partner in one place, which must have one. */
   Term valueAt(Term wantedPlace, Term value) {
-    var only =
-        new Rel.AggregateValue(
-            new Variable("value", value.type()),
-            "any_value",
-            List.of(value),
-            false,
-            null,
-            List.of());
-    return lookup(_ -> wantedPlace, ONE, ONE, Logic.TRUE, List.of(only)).results().getLast();
+    return lookup(_ -> wantedPlace, ONE, ONE, Logic.TRUE, false, List.of(anyValue(value))).results().getLast();
+  }
+
+  static Rel.AggregateValue anyValue(Term value) {
+    return new Rel.AggregateValue(new Variable("value", value.type()), "any_value", List.of(value), false, null, List.of());
   }
 
   static Term anyOf(Term count) {

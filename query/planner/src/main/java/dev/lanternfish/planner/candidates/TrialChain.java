@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.candidates;
 
+import dev.lanternfish.planner.algebra.Equality;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -185,6 +186,11 @@ final class TrialChain {
     return value.answer();
   }
 
+  private static List<Term> groupOf(Term link) {
+    List<Term> keys = Logic.conjuncts(link);
+    return keys.stream().limit(keys.size() - 1).map(key -> Equality.of(key).orElseThrow().left()).toList();
+  }
+
   private List<Variable> lookUp(Lookup written, List<Term> guard) {
     if (--lookupsLeft < 0) {
       return written.results();
@@ -207,8 +213,7 @@ final class TrialChain {
             rows,
             owner,
             guard.isEmpty() ? size : Logic.when(Logic.and(guard), size),
-            wanted,
-            number,
+            wanted, lookup.shared() ? groupOf(link) : null, number,
             trial);
     rows = new Rel.Join(JoinKind.LEFT, rows, lookup.partners(), link);
     Term passes = compute(lookup.test(), List.of());

@@ -26,6 +26,7 @@ final class Unknowns {
   private final Map<Variable, Term> terms = new HashMap<>();
   private final Map<Variable, Lookup> lookups = new HashMap<>();
   private final Map<Variable, Optional<Term>> spelledOut = new HashMap<>();
+  private final Map<Term, Term> equalColumns = new HashMap<>();
 
   /** The unknown for this term, or the term itself if that is as simple. */
   Term name(String name, Term term) {
@@ -53,6 +54,16 @@ final class Unknowns {
   Lookup add(Lookup lookup) {
     lookup.results().forEach(result -> lookups.put(result, lookup));
     return lookup;
+  }
+
+  /** Notes that answers decide only how an unknown is spelled, as 5.0 or 5.00. */
+  void equate(Term unknown, Variable column) {
+    equalColumns.put(unknown, column);
+  }
+
+  /** A term that sorts, groups and joins as this one does. */
+  Term comparable(Term term) {
+    return equalColumns.getOrDefault(term, term);
   }
 
   @Nullable Term termOf(Variable variable) {

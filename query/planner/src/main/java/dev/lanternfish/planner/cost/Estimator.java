@@ -110,6 +110,9 @@ public final class Estimator {
       case Rel.Compute compute -> assigned(of(compute.input()), compute.assignments());
       case Rel.Aggregate aggregate -> ofAggregate(aggregate);
       case Rel.Expand expand -> ofExpand(expand);
+      case Rel.Join join when join.left() instanceof Rel.TryPartners tried ->
+          new TrialEstimates(this).withPartners(tried, join);
+      case Rel.SumUpPartners sums -> new TrialEstimates(this).ofOwners(sums);
       case Rel.Join join -> ofJoin(join);
       case Rel.Limit limit ->
           of(limit.input())

@@ -54,6 +54,7 @@ public final class PhysicalPlanner {
   private static final double SHORT_LIST_ROWS = 100;
 
   private static final long MOST_KEPT_ROWS = 100_000;
+  private static final long ROWS_OF_ONE_READER = 100_000;
 
   /** Up to this many rows, the coordinator is done before workers could be started. */
   private final long smallRows;
@@ -230,9 +231,24 @@ public final class PhysicalPlanner {
     if (dealtToPieces.contains(calls) && !rows.node().isPaced()) {
       return callPlanner.calls(calls, callInputs.forLimitedPieces(calls, rows));
     }
+    if (callInputs.job() && rounds == null && calls.isStopped() && mayComeAnew(rows, calls)) {
+      rows = sort(
+              new Rel.Sort(calls.input(), rows.columns().stream().map(Ordering::ascending).toList()),
+              rows, Set.copyOf(rows.columns()), Limit.ALL);
+    }
     return readInPart || calls.isStopped() || rounds != null
         ? callPlanner.calls(calls, flows.gather(rows))
         : callInputs.calls(calls, rows, callPlanner);
+  }
+
+  /** Whether a replay could meet other rows first, and they are few enough to sort and store. */
+  private boolean mayComeAnew(Flow rows, Rel.Calls calls) {
+    return rows.isDistributed()
+        && !rows.columns().isEmpty()
+        && estimator.of(calls.input()).rows() <= Estimator.FEW_PAIRS
+        && SharedQueries.nodes(calls.input()).stream()
+            .noneMatch(node -> node instanceof Rel.Calls || node instanceof Rel.Generate || node instanceof Rel.Recursive)
+        && (Rels.draws(calls) || estimator.largestScan(calls) > ROWS_OF_ONE_READER);
   }
 
   /** The calls and a LIMIT get a fragment of their own. Its pieces may give more rows together. */

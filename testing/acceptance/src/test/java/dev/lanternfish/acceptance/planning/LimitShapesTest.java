@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.planning;
 
+import dev.lanternfish.planner.calls.Obstacle;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -127,6 +128,18 @@ class LimitShapesTest {
   void everyShapeKeepsToTheBound() {
     assertThat(verdicts().flatMap(verdict -> verdict.spareCalls().stream()).collect(joining("\n")))
         .isEmpty();
+  }
+
+  @Test
+  void explainNamesNoObstacleThatThePromiseDoesNotExcuse() throws SQLException {
+    String[] bugs =
+        Stream.of(Obstacle.values())
+            .filter(obstacle -> !obstacle.isExcused())
+            .map(obstacle -> obstacle.describe(""))
+            .toArray(String[]::new);
+    for (LimitShape shape : Streams.concat(LimitShape.ofDepth(1), sample(2), sample(3)).toList()) {
+      assertThat(sql.rows("EXPLAIN " + shape.limited("plan")).toString()).as("%s", shape).doesNotContain(bugs);
+    }
   }
 
   @Test

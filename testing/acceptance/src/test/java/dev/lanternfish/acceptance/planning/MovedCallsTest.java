@@ -389,9 +389,10 @@ class MovedCallsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT * FROM (VALUES (4), (6)) c (n), LATERAL (SELECT id FROM many m WHERE id <= 300 AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) LIMIT n) m"
+        "SELECT * FROM (VALUES (4), (6)) c (n), LATERAL (SELECT id FROM many m WHERE id <= 300 AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) LIMIT n) m",
+ "SELECT * FROM (VALUES (0), (1)) c (n), LATERAL (SELECT id FROM many m WHERE id / 3000 = n AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) LIMIT 5) m"
       })
-  @KnownBug("K9")
+  
   void aCountOfEachRowStopsCallsInAnySubquery(String query) throws Exception {
     aLimitStopsCallsThroughGroupsAndSets(query);
   }
@@ -538,6 +539,15 @@ class MovedCallsTest {
         .isEqualTo(sql.rows(query.formatted("true") + " LIMIT 4"));
     assertThatThrownBy(() -> sql.rows(failing + " LIMIT 5"))
         .hasFieldOrPropertyWithValue("SQLState", "38000");
+  }
+
+  /** The series keeps each from listing its candidates first. */
+  @ParameterizedTest
+  @ValueSource(strings = {
+    "SELECT * FROM (SELECT ticket, count(*) AS found FROM notes n, generate_series(id, id) WHERE %s GROUP BY 1) g WHERE EXISTS (SELECT FROM tickets WHERE id = ticket AND ai_filter(found || body, 'Is it?')) ORDER BY 1",
+    "SELECT ticket, count(*) FROM (SELECT ticket FROM notes n, generate_series(id, id) WHERE %s ORDER BY ticket, id LIMIT 200) l GROUP BY 1 ORDER BY 1"})
+  void aFailedRowJustAfterTheLimitDoesNoHarmToAStream(String query) throws Exception {
+    aFailedRowFailsALimitOnlyIfItsGroupIsWanted(query, "min");
   }
 
   @Test

@@ -37,6 +37,7 @@ final class StackedQueries {
           "SELECT a % 9 AS a, max(a) || '/' || count(DISTINCT b) FILTER (WHERE PASSES(b)) AS b FROM ROWS l GROUP BY 1",
           "SELECT a, count(*)::text AS b FROM ROWS l GROUP BY ROLLUP (a)",
           "SELECT DISTINCT a, 'one' AS b FROM ROWS l",
+          "SELECT n::int AS a, n::text AS b FROM (SELECT DISTINCT round(a, 1) AS n FROM ROWS l) d",
           "SELECT DISTINCT ON (a) a, b FROM ROWS l ORDER BY a, md5(b)",
           "SELECT a, lag(b, 2, 'none') OVER (ORDER BY a, md5(b)) AS b FROM ROWS l",
           "SELECT a, lead(ANSWER('k' || a)) OVER (PARTITION BY a % 2 ORDER BY a DESC) AS b FROM ROWS l",
