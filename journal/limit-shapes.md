@@ -23,3 +23,5 @@ Two rounds of fixes each added a few shapes, and testers then found six more (Z2
 | `ROW_COUNT`, `NOT_EXISTS`, `INTERSECT` | NULLs first | 240 | 21 |
 
 No shape may be removed to make the test pass.
+
+All of them keep the bound since [candidates come first](candidates-first.md). The test now also fails if `EXPLAIN` names an `Obstacle` that the promise does not excuse.

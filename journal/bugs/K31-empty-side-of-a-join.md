@@ -11,3 +11,5 @@ had excused them.
 **A fix would** start one side's calls only once the other has given a row. None has been tried.
 
 **The test** holds the three seeds to the same bound as all others. `bothSidesOfAJoinAreAskedAbout` keeps them from getting worse meanwhile.
+
+The form of [candidates first](../candidates-first.md) would ask about pairs only, but runs in one task, and so is used only under a LIMIT.

@@ -1,7 +1,7 @@
 # K9. LIMIT shapes that ask about every row
-Status: open
+Status: fixed
 Found by: an independent tester (a model), while reproducing what the journal and the manual admitted
-Test: `MovedCallsTest.aCountOfEachRowStopsCallsInAnySubquery`; the fixed part: `MovedCallsTest.aCountThatASubqueryLooksUpForEachRowStopsCalls`, `MovedCallsTest.aCountMadeOfManyOuterValuesStopsCalls`, `MovedCallsTest.aLimitStopsCallsThroughGroupsAndSets`, `MovedCallsTest.aLimitWhoseCountIsASubqueryStopsCalls`, `MovedCallsTest.aLimitWhoseCountIsAColumnStopsCalls`, `RandomCallsTest` (limits and sets)
+Test: `MovedCallsTest.aCountOfEachRowStopsCallsInAnySubquery`, `MovedCallsTest.aCountOfEachRowStopsCallsUnderAnotherLimit`, `MovedCallsTest.aCountThatASubqueryLooksUpForEachRowStopsCalls`, `MovedCallsTest.aCountMadeOfManyOuterValuesStopsCalls`, `MovedCallsTest.aLimitStopsCallsThroughGroupsAndSets`, `MovedCallsTest.aLimitWhoseCountIsASubqueryStopsCalls`, `MovedCallsTest.aLimitWhoseCountIsAColumnStopsCalls`, `RandomCallsTest` (limits and sets)
 
 **How it showed.** `LIMIT 10` cost all 10,000 calls when its count was a subquery, or when it stood over `EXCEPT`, `INTERSECT` or groups by an
 expression. `ROLLUP` and full joins cost thousands.
@@ -26,5 +26,4 @@ In 365 generated queries whose plans changed, the rows stayed and the calls halv
 **What failed.** A subquery that takes only its count from outside was sorted for each outer value. That had no bound, and this entry wrongly said that it ran once for each distinct count. With 5,000 outer values, a query of 0.9 s timed out ([Z481](Z481-limit-of-many-outer-values-sorts-for-each.md)).
 Such a subquery now runs once, up to the largest count, and a count that is looked up is computed before the numbering. See [held calls](../held-calls.md).
 
-**Open.** A count for each outer row stops only model predicates that stand in the subquery's own `WHERE`, and none inside an `EXISTS` or a group there. Under an outer LIMIT or a fetch size, only that one stops the calls.
-If the subquery uses the outer row nowhere else, a count stops nothing if it takes values from two outer levels, or could differ on a second run.
+**Fixed later.** A count for each outer row had stopped no calls inside an `EXISTS` or a group, and none under an outer LIMIT. With [candidates first](../candidates-first.md), a row is asked about only if too few before it have passed. The tests failed before. No tester has tried this fix. What remains is [Z3581](Z3581-plans-without-candidates.md) and [Z3582](Z3582-limits-over-large-tables.md).

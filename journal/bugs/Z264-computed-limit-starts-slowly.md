@@ -8,3 +8,5 @@ Test: `MovedCallsTest.aLargeComputedLimitAsksAboutManyRowsAtOnce`
 **Cause.** The fix of [K9](K9-limits-that-ask-about-every-row.md) reads the count from the first row that passes. Until then the promise allows only its slack to be under way. The fix stays, since without it such a LIMIT pays for the whole table.
 
 **A fix would** give the `Cutoff` node the count as a second input. None has been tried.
+
+The form of [candidates first](../candidates-first.md) does not take such a LIMIT yet ([Z3581](Z3581-plans-without-candidates.md)).

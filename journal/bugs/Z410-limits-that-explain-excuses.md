@@ -1,7 +1,7 @@
 # Z410. Other LIMITs that ask about every row
-Status: open
+Status: fixed
 Found by: a reviewer (a model), on where the manual is weaker than the promises
-Test: `MovedCallsTest.aLimitStopsCallsWhereNoCountOfRowsIsSureToBeEnough`; the fixed part: `RandomLimitsTest`, `LimitTest.aLimitStopsCallsOnBothSidesOfAFullJoinAndInASubqueryOfAUnion`
+Test: `MovedCallsTest.aLimitStopsCallsWhereNoCountOfRowsIsSureToBeEnough`, `LimitShapesTest`, `RandomLimitsTest`, `LimitTest.aLimitStopsCallsOnBothSidesOfAFullJoinAndInASubqueryOfAUnion`
 
 The promise excuses only sorting or grouping by an answer. [The manual](../../docs/guide/explain.md#limits) lists more shapes, and [K9](K9-limits-that-ask-about-every-row.md) and
 [M8](M8-more-limits-that-stop-nothing.md) cover only some of them. Over 3,000 rows, of which a fifth pass, `LIMIT 10` made these calls:
@@ -17,5 +17,4 @@ The rows are right, and `EXPLAIN` warns of each. The manual's cases of a very la
 
 **Fixed.** A `FULL JOIN` on an equality, and a `UNION` or `UNION ALL` under any filters, values and `DISTINCT`. See [held calls](../held-calls.md).
 
-**Open.** A subquery or group with calls in a branch of `EXCEPT` or `INTERSECT`, in a union below an inner join or an aggregate, or under an `OFFSET` in another order. Also one in a side of a `FULL JOIN` whose other side has calls too.
-No count of a branch's rows is sure to be enough there, so the branches would have to be merged in one task and paced together.
+**Fixed later.** No count of a branch's rows is sure to be enough under `EXCEPT`, `INTERSECT`, a join, an aggregate or an `OFFSET` in another order. Those now list their [candidates first](../candidates-first.md). The tests failed before. No tester has tried this fix. What remains is [Z3581](Z3581-plans-without-candidates.md) and [Z3582](Z3582-limits-over-large-tables.md).

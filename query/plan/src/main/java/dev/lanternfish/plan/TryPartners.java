@@ -1,9 +1,9 @@
 package dev.lanternfish.plan;
 
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.type.SqlType;
 import java.util.List;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Repeats each row, as trials of its partners, until enough of them have passed. It adds the
@@ -15,7 +15,9 @@ import java.util.stream.Stream;
  * @param sharedBy if not null, rows that are equal in these columns have the same partners with the
  *     same outcomes, so each can go on from where the others got
  */
-public record TryPartners(PlanNode input, int owner, int size, int wanted, @Nullable List<Integer> sharedBy) implements TrialNode {
+public record TryPartners(
+    PlanNode input, int owner, int size, int wanted, @Nullable List<Integer> sharedBy)
+    implements TrialNode {
   @Override
   public List<SqlType> types() {
     return Stream.concat(input.types().stream(), Stream.of(SqlType.BIGINT, SqlType.BIGINT))

@@ -1,12 +1,12 @@
 package dev.lanternfish.scheduler.statement;
 
-import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.LimitReach;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.RemoteSource;
+import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.TableWrite;
 import java.util.List;
 import java.util.function.Predicate;
@@ -42,7 +42,8 @@ record StagedPlan(List<Fragment> fragments, List<Integer> lastFragments) {
    * row.
    */
   static boolean stopsCallsEarly(DistributedPlan plan) {
-    Predicate<Fragment> undivided = fragment -> !LimitedDealing.fits(fragment) && !sortsBeforeItsCalls(fragment);
+    Predicate<Fragment> undivided =
+        fragment -> !LimitedDealing.fits(fragment) && !sortsBeforeItsCalls(fragment);
     return new LimitReach(plan, undivided).ofLimits().anyMatch(ModelCall.class::isInstance)
         || plan.fragments().stream()
             .filter(undivided)
@@ -63,6 +64,7 @@ record StagedPlan(List<Fragment> fragments, List<Integer> lastFragments) {
     while (!node.inputs().isEmpty() && !(node instanceof Sort sort && sort.presorted() == 0)) {
       node = node.inputs().getFirst();
     }
-    return node instanceof Sort || (node instanceof RemoteSource source && !source.mergeKeys().isEmpty());
+    return node instanceof Sort
+        || (node instanceof RemoteSource source && !source.mergeKeys().isEmpty());
   }
 }

@@ -1,10 +1,10 @@
 package dev.lanternfish.exec.match;
 
-import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
+import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.exec.page.RowOrder;
@@ -157,7 +157,8 @@ final class GateOperator implements Operator {
 
   @Override
   public PendingFailure endGroupsBefore(PendingFailure next) {
-    if (current != null && next.differsFrom(currentPage.getRegion(currentPosition, 1), types, keyColumns)) {
+    if (current != null
+        && next.differsFrom(currentPage.getRegion(currentPosition, 1), types, keyColumns)) {
       endGroup();
     }
     groups.failedAhead = next.projected(keyColumns);

@@ -1,6 +1,5 @@
 package dev.lanternfish.exec.match;
 
-import java.util.Objects;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.PendingFailure;
@@ -9,6 +8,7 @@ import dev.lanternfish.plan.FirstMatch;
 import dev.lanternfish.plan.GroupGate;
 import io.trino.spi.Page;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Tells each group how its rows' tests came out, and puts out the groups that are decided. */

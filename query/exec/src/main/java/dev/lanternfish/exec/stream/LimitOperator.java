@@ -1,8 +1,8 @@
 package dev.lanternfish.exec.stream;
 
-import dev.lanternfish.exec.PendingFailure;
 import com.google.common.math.LongMath;
 import dev.lanternfish.exec.Operator;
+import dev.lanternfish.exec.PendingFailure;
 import dev.lanternfish.plan.Limit;
 import io.trino.spi.Page;
 import org.jspecify.annotations.Nullable;

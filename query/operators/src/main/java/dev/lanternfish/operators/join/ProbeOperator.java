@@ -1,8 +1,8 @@
 package dev.lanternfish.operators.join;
 
-import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import static java.util.Objects.requireNonNull;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.PendingFailure;

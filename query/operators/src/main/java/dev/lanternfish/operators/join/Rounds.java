@@ -43,8 +43,8 @@ final class Rounds {
   }
 
   boolean isEmpty() {
- return heldRows == 0;
- }
+    return heldRows == 0;
+  }
 
   /** This round's files. The next starts empty. */
   RightSide.Spilled take() {

@@ -1,7 +1,8 @@
 package dev.lanternfish.operators.trial;
 
-import java.util.Arrays;
 import com.google.common.primitives.Longs;
+import java.util.Arrays;
+
 /** How far the searches among one list of partners have got, and which of those passed. */
 final class SharedProgress {
   private long[] passes = new long[1];

@@ -71,8 +71,13 @@ final class TrialLevel {
     payer = context;
   }
 
-  TrialSearch begin(@Nullable Trial owner, byte[] row, long size, long wanted, @Nullable SharedProgress progress) {
- TrialSearch search = new TrialSearch(this, owner, row, size, wanted, progress);
+  TrialSearch begin(
+      @Nullable Trial owner,
+      byte[] row,
+      long size,
+      long wanted,
+      @Nullable SharedProgress progress) {
+    TrialSearch search = new TrialSearch(this, owner, row, size, wanted, progress);
     searches++;
     bytes += SEARCH_BYTES + row.length;
     if (owner != null) {

@@ -60,7 +60,13 @@ final class TrialSearch {
   private boolean anyFailed;
   private boolean over;
 
-  TrialSearch(TrialLevel level, @Nullable Trial owner, byte[] row, long size, long wanted, @Nullable SharedProgress progress) {
+  TrialSearch(
+      TrialLevel level,
+      @Nullable Trial owner,
+      byte[] row,
+      long size,
+      long wanted,
+      @Nullable SharedProgress progress) {
     this.progress = progress;
     this.level = level;
     this.owner = owner;

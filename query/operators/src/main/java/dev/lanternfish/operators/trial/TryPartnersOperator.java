@@ -1,9 +1,5 @@
 package dev.lanternfish.operators.trial;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import io.airlift.slice.Slice;
-import io.airlift.slice.Slices;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
@@ -11,9 +7,13 @@ import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.page.RowCodec;
 import dev.lanternfish.plan.TryPartners;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.SequencedMap;
 import org.jspecify.annotations.Nullable;
 
 /** Begins a search for each row, and repeats the row for each trial that the search opens. */
@@ -55,7 +55,8 @@ final class TryPartnersOperator implements Operator {
             owner,
             codec.encode(page, position),
             count(page.getBlock(node.size()), position),
-            count(page.getBlock(node.wanted()), position), progressOf(page, position));
+            count(page.getBlock(node.wanted()), position),
+            progressOf(page, position));
       }
     }
   }
@@ -67,7 +68,8 @@ final class TryPartnersOperator implements Operator {
     if (progress.size() > REMEMBERED_GROUPS) {
       progress.pollFirstEntry();
     }
-    return progress.computeIfAbsent(Slices.wrappedBuffer(groups.encode(page, position)), _ -> new SharedProgress());
+    return progress.computeIfAbsent(
+        Slices.wrappedBuffer(groups.encode(page, position)), _ -> new SharedProgress());
   }
 
   private static long count(Block counts, int position) {

@@ -260,7 +260,14 @@ public sealed interface Rel {
   record KeepCandidates(Rel input, Term trial, Term test, Pace pace) implements OfTrials {}
 
   /** As {@link dev.lanternfish.plan.TryPartners}. */
-  record TryPartners(Rel input, Term owner, Term size, Term wanted, @Nullable List<Term> sharedBy, Variable number, Variable trial)
+  record TryPartners(
+      Rel input,
+      Term owner,
+      Term size,
+      Term wanted,
+      @Nullable List<Term> sharedBy,
+      Variable number,
+      Variable trial)
       implements OfTrials {}
 
   /**

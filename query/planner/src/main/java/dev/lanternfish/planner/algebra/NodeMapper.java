@@ -107,7 +107,8 @@ record NodeMapper(
               input,
               terms.apply(tried.owner()),
               terms.apply(tried.size()),
-              terms.apply(tried.wanted()), optional(tried.sharedBy(), keys -> all(keys, terms)),
+              terms.apply(tried.wanted()),
+              optional(tried.sharedBy(), keys -> all(keys, terms)),
               definitions.apply(tried.number()),
               definitions.apply(tried.trial()));
       case Rel.SumUpPartners sums ->

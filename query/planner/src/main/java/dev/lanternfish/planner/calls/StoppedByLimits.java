@@ -1,13 +1,13 @@
 package dev.lanternfish.planner.calls;
 
-import dev.lanternfish.planner.algebra.RowNumbers;
-import dev.lanternfish.plan.logical.Term;
 import com.google.common.collect.Sets;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.GatedCalls;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Trials;
 import dev.lanternfish.planner.cost.Estimate;
@@ -29,8 +29,7 @@ public record StoppedByLimits(Rel plan, Estimator estimator) {
    * spend the slack again, and a group or a window reads ahead to find its end.
    */
   public boolean keepsThePromise() {
-    return SharedQueries.nodes(plan).stream()
-        .allMatch(node -> looseCalls(node).isEmpty());
+    return SharedQueries.nodes(plan).stream().allMatch(node -> looseCalls(node).isEmpty());
   }
 
   /** All the calls below a node, if it is a LIMIT that may let some make too many. */
@@ -49,7 +48,6 @@ public record StoppedByLimits(Rel plan, Estimator estimator) {
   public static boolean isLimitOrCount(Rel node) {
     return isLimit(node)
         || (node instanceof Rel.Filter(Rel.Window window, Term kept)
-            
             && RowNumbers.bounds(window, kept).findAny().isPresent());
   }
 
@@ -94,7 +92,9 @@ public record StoppedByLimits(Rel plan, Estimator estimator) {
                         : Stream.empty())
             .toList();
     double atStake =
-        SharedQueries.nodes(plan).stream().filter(node -> !onlyReadsAhead(node)).mapToDouble(node -> looseCalls(node).stream().mapToDouble(this::inputs).sum())
+        SharedQueries.nodes(plan).stream()
+            .filter(node -> !onlyReadsAhead(node))
+            .mapToDouble(node -> looseCalls(node).stream().mapToDouble(this::inputs).sum())
             .max()
             .orElse(0);
     return !trials.isEmpty()

@@ -1,7 +1,7 @@
 package dev.lanternfish.planner.candidates;
 
-import dev.lanternfish.plan.Limit;
 import com.google.common.collect.Streams;
+import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
@@ -37,7 +37,11 @@ final class CandidateGroups {
     foresight = new Foresight(rows.unknowns());
     keys =
         aggregate.keys().stream()
-            .map(key -> new Assignment(isSpelledByAnswers(key) ? key.variable().fresh() : key.variable(), keyed.of(key.value())))
+            .map(
+                key ->
+                    new Assignment(
+                        isSpelledByAnswers(key) ? key.variable().fresh() : key.variable(),
+                        keyed.of(key.value())))
             .toList();
   }
 
@@ -87,7 +91,12 @@ final class CandidateGroups {
         keys.stream(),
         (written, key) -> {
           if (isSpelledByAnswers(written)) {
-            Term first = total(Partners.anyValue(rows.inline(written.value())), Logic.TRUE, Partners.ONE, List.of());
+            Term first =
+                total(
+                    Partners.anyValue(rows.inline(written.value())),
+                    Logic.TRUE,
+                    Partners.ONE,
+                    List.of());
             rows.unknowns().equate(first, key.variable());
             values.put(written.variable(), first);
           }
@@ -110,7 +119,10 @@ final class CandidateGroups {
     return Logic.or(
         List.of(
             sure.equals(Logic.FALSE) ? sure : Partners.anyOf(count("sure_rows", sure)),
-            Logic.and(List.of(filter.equals(Logic.TRUE) ? filter : Partners.anyOf(size), Partners.anyOf(search.passes())))));
+            Logic.and(
+                List.of(
+                    filter.equals(Logic.TRUE) ? filter : Partners.anyOf(size),
+                    Partners.anyOf(search.passes())))));
   }
 
   private Term total(Rel.AggregateValue call, Term filter) {

@@ -191,7 +191,10 @@ record CandidateJoin(Candidates left, Candidates right, List<Equality> keys, Lis
       return anyPartner(left.rel(), partners, mayMatch());
     }
     Listed listed = list(partners);
-    Lookup search = others.isEmpty() ? listed.partners.sharedSearch(listed.size, Partners.ONE, test) : listed.partners.first(listed.size, Partners.ONE, test, List.of());
+    Lookup search =
+        others.isEmpty()
+            ? listed.partners.sharedSearch(listed.size, Partners.ONE, test)
+            : listed.partners.first(listed.size, Partners.ONE, test, List.of());
     Term found = Partners.anyOf(search.passes());
     Searched sure = anyPartner(listed.rows, partners, foresight().mustPass(test));
     Searched possible =

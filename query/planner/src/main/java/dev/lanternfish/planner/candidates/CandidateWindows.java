@@ -1,10 +1,10 @@
 package dev.lanternfish.planner.candidates;
 
-import dev.lanternfish.plan.Limit;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.function.FunctionKind;
 import dev.lanternfish.expr.library.Functions;
+import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.Window;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
@@ -37,7 +37,7 @@ final class CandidateWindows {
   private final Variable place = new Variable("place", SqlType.BIGINT);
   private final Variable firstPeer = new Variable("first_peer", SqlType.BIGINT);
   private final Variable size = new Variable("rows", SqlType.BIGINT);
-  private final Map<Rel.Frame, Variable> frameSizes = new LinkedHashMap<>();
+  private final Variable lastPeer = new Variable("last_peer", SqlType.BIGINT);
   private final Partners neighbours;
   private final double partitionRows;
 
@@ -54,15 +54,14 @@ final class CandidateWindows {
     List<Rel.WindowValue> plain = new ArrayList<>();
     plain.add(function(place, "row_number", Rel.Frame.DEFAULT));
     plain.add(function(firstPeer, "rank", Rel.Frame.DEFAULT));
+    plain.add(function(lastPeer, "count", Rel.Frame.DEFAULT));
     plain.add(function(size, "count", whole));
     for (Rel.WindowValue call : window.calls()) {
       if (isPlain(call, input)) {
         plain.add(call);
-      } else if (startsWithPartition(call.frame())) {
-        frameSizes.putIfAbsent(call.frame(), size.fresh());
       }
     }
-    frameSizes.forEach((frame, rowsOfFrame) -> plain.add(function(rowsOfFrame, "count", frame)));
+
     List<Term> partition = written.partitionBy().stream().map(keyed::of).toList();
     List<Ordering> order =
         written.orderBy().stream().map(key -> key.withValue(keyed.of(key.value()))).toList();
@@ -134,8 +133,7 @@ final class CandidateWindows {
       // A row that comes after enough others have passed is not asked about.
       Term late =
           Logic.compare(valued.inline(window.calls().getFirst().variable()), ">", bound.get());
-      valued =
-          valued.testingFirst(Logic.not(Logic.isTrue(late)));
+      valued = valued.testingFirst(Logic.not(Logic.isTrue(late)));
     }
     return Optional.of(inOrder(valued.where(valued.inline(kept))));
   }
@@ -156,9 +154,9 @@ final class CandidateWindows {
     return switch (call.function()) {
       case "row_number" -> Optional.of(number(place, bound));
       case "rank" -> Optional.of(number(firstPeer, bound));
-      case "lag" -> shifted(call, "-", arithmetic(place, "-", Partners.ONE));
-      case "lead" -> shifted(call, "+", arithmetic(size, "-", place));
-      default -> total(call);
+      case "lag" -> shifted(call, "-");
+      case "lead" -> shifted(call, "+");
+      default -> overFrame(call);
     };
   }
 
@@ -173,10 +171,23 @@ final class CandidateWindows {
         .passes();
   }
 
-  /**
-   * @param room how many places there are in that direction
-   */
-  private Optional<Term> shifted(Rel.WindowValue call, String direction, Term room) {
+  /** How many places there are before or after a row's own. */
+  private Term room(String direction) {
+    return direction.equals("-")
+        ? arithmetic(place, "-", Partners.ONE)
+        : arithmetic(size, "-", place);
+  }
+
+  private Lookup nearest(String direction, Term count) {
+    return neighbours.search(
+        number -> arithmetic(place, direction, number),
+        room(direction),
+        count,
+        rows.test(),
+        List.of());
+  }
+
+  private Optional<Term> shifted(Rel.WindowValue call, String direction) {
     List<Term> arguments = call.arguments();
     Term value = arguments.getFirst();
     if (!((arguments.size() > 1 ? arguments.get(1) : Partners.ONE)
@@ -186,10 +197,9 @@ final class CandidateWindows {
       return Optional.empty();
     }
     Term distance = Terms.bigint(steps);
-    Term found = Logic.compare(room, ">=", distance);
+    Term found = Logic.compare(room(direction), ">=", distance);
     if (!rows.areCertain()) {
-      Lookup search =
-          neighbours.search(number -> arithmetic(place, direction, number), room, distance, rows.test());
+      Lookup search = nearest(direction, distance);
       found = Logic.compare(search.passes(), "=", distance);
       distance = search.last();
     }
@@ -200,18 +210,73 @@ final class CandidateWindows {
             arguments.size() > 2 ? arguments.get(2) : Terms.nullOf(value.type())));
   }
 
-  private Optional<Term> total(Rel.WindowValue call) {
-    if (!Functions.kindOf(call.function()).equals(Optional.of(FunctionKind.AGGREGATE))
-        || !(frameSizes.get(call.frame()) instanceof Variable rowsOfFrame)
-        || !isWorth(partitionRows)) {
+  private Optional<Term> overFrame(Rel.WindowValue call) {
+    Rel.Frame frame = call.frame();
+    if (frame.exclusion() != Window.Exclusion.NO_OTHERS
+        || !(edge(frame, frame.start(), "-").orElse(null) instanceof Term from)
+        || !(edge(frame, frame.end(), "+").orElse(null) instanceof Term to)) {
       return Optional.empty();
     }
-    Term test = rows.testing(Stream.ofNullable(call.filter()).toList()).test();
-    var total =
-        new Rel.AggregateValue(
-            call.variable(), call.function(), call.arguments(), false, null, List.of());
+    Term before = arithmetic(from, "-", Partners.ONE);
+    Term places = arithmetic(to, "-", before);
+    boolean last = call.function().equals("last_value");
+    boolean picks = last || call.function().equals("first_value");
+    if (!picks
+        && !(Functions.kindOf(call.function()).equals(Optional.of(FunctionKind.AGGREGATE))
+            && isWorth(reach(frame, frame.start()) + reach(frame, frame.end())))) {
+      return Optional.empty();
+    }
     return Optional.of(
-        neighbours.first(rowsOfFrame, rowsOfFrame, test, List.of(total)).results().getLast());
+        neighbours
+            .search(
+                number ->
+                    last
+                        ? arithmetic(arithmetic(to, "+", Partners.ONE), "-", number)
+                        : arithmetic(before, "+", number),
+                places,
+                picks ? Partners.ONE : places,
+                rows.testing(Stream.ofNullable(call.filter()).toList()).test(),
+                List.of(
+                    new Rel.AggregateValue(
+                        call.variable(),
+                        picks ? "any_value" : call.function(),
+                        call.arguments(),
+                        false,
+                        null,
+                        List.of())))
+            .results()
+            .getLast());
+  }
+
+  /** The place where a frame ends in one direction, if the row itself is in it. */
+  private Optional<Term> edge(Rel.Frame frame, Rel.Bound bound, String direction) {
+    boolean back = direction.equals("-");
+    boolean byRows = frame.unit() == Window.Unit.ROWS;
+    if (bound.kind() == Window.BoundKind.CURRENT_ROW) {
+      return Optional.of(byRows ? place : back ? firstPeer : lastPeer);
+    }
+    if (bound.offset() == null) {
+      return Optional.of(back ? Partners.ONE : size);
+    }
+    if (!byRows
+        || back != (bound.kind() == Window.BoundKind.PRECEDING)
+        || !(bound.offset() instanceof Term.Literal(_, Long steps))
+        || steps < 0
+        || !isWorth(steps)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        arithmetic(place, direction, nearest(direction, Terms.bigint(steps)).last()));
+  }
+
+  /** About how many rows lie between a row and that edge. */
+  private double reach(Rel.Frame frame, Rel.Bound bound) {
+    if (bound.offset() instanceof Term.Literal(_, Long steps)) {
+      return steps.doubleValue();
+    }
+    return frame.unit() == Window.Unit.ROWS && bound.kind() == Window.BoundKind.CURRENT_ROW
+        ? 1
+        : partitionRows;
   }
 
   /** Takes the trials of each row. They repeat each other's, and so cost time but no calls. */
@@ -224,12 +289,6 @@ final class CandidateWindows {
     return input.areCertain()
         && Rels.terms(new Rel.Window(Rel.ONE_ROW, List.of(), List.of(), List.of(call))).stream()
             .allMatch(input.unknowns()::isPlain);
-  }
-
-  private static boolean startsWithPartition(Rel.Frame frame) {
-    return frame.start().equals(Rel.Frame.DEFAULT.start())
-        && frame.exclusion() == Window.Exclusion.NO_OTHERS
-        && frame.end().offset() == null;
   }
 
   private static Rel.WindowValue function(Variable result, String name, Rel.Frame frame) {

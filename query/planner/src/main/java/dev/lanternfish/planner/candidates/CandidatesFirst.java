@@ -1,13 +1,9 @@
 package dev.lanternfish.planner.candidates;
 
-import dev.lanternfish.planner.cost.Estimate;
-import dev.lanternfish.planner.algebra.ModelPredicates;
-import dev.lanternfish.planner.algebra.RowNumbers;
-import dev.lanternfish.plan.JoinKind;
-import dev.lanternfish.planner.calls.StoppedByLimits;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.logical.Assignment;
@@ -16,10 +12,14 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.SharedQuery;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.ModelPredicates;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.calls.CallSites;
+import dev.lanternfish.planner.calls.StoppedByLimits;
+import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.cost.Selectivity;
 import dev.lanternfish.planner.rewrite.ListedRows;
@@ -57,7 +57,7 @@ public final class CandidatesFirst {
   private final boolean job;
 
   private CandidatesFirst(Estimator estimator, boolean job) {
- this.job = job;
+    this.job = job;
     this.estimator = estimator;
   }
 
@@ -122,7 +122,9 @@ public final class CandidatesFirst {
     if (rel instanceof Rel.Recursive) {
       return rel;
     }
-    if (StoppedByLimits.isLimitOrCount(rel) && Rels.free(rel).isEmpty() && SharedQueries.nodes(rel).stream().noneMatch(CandidatesFirst::mayBeEndless)) {
+    if (StoppedByLimits.isLimitOrCount(rel)
+        && Rels.free(rel).isEmpty()
+        && SharedQueries.nodes(rel).stream().noneMatch(CandidatesFirst::mayBeEndless)) {
       int sitesBefore = sites.size();
       if (inTrials(rel, needed, lister).orElse(null) instanceof Rel tried) {
         return tried;
@@ -149,7 +151,13 @@ public final class CandidatesFirst {
         && order.stream().noneMatch(key -> Terms.isVolatile(key.value()))) {
       listed = lister.of(new Rel.Sort(((Rel.Sort) input).input(), order.subList(0, --sortedKeys)));
     }
-    if (listed.isEmpty() || !lister.looksUp(listed.get()) || takesAll(top, listed.get())) {
+    // Any other call can be deferred to the LIMIT as it is.
+    boolean draws =
+        SharedQueries.relations(top).stream()
+            .anyMatch(each -> Rels.anyTerm(each, Terms::takesRandomAnswer));
+    if (listed.isEmpty()
+        || !(draws || lister.looksUp(listed.get()))
+        || takesAll(top, listed.get())) {
       return Optional.empty();
     }
     Candidates rows = listed.get();
@@ -181,8 +189,8 @@ public final class CandidatesFirst {
               .toList());
     }
     if (top instanceof Rel.Limit limit) {
- chain.limit(limit);
-}
+      chain.limit(limit);
+    }
     List<Variable> columns = List.copyOf(Sets.intersection(Rels.variables(top), needed));
     List<Term> values = chain.valuesOf(columns.stream().map(bind).toList());
     return chain.rows().map(kept -> Rels.compute(kept, Assignment.zip(columns, values)));
@@ -194,9 +202,12 @@ public final class CandidatesFirst {
       long count = RowNumbers.highestKept(window, kept);
       Estimate all = estimator.of(ModelPredicates.leftOut(window.input()));
       // A job's pieces are worth more than the rows of a group that it might spare.
-      return count != Limit.ALL && (job || all.rows() <= all.distinct(window.partitionBy()) * count);
+      return count != Limit.ALL
+          && (job || all.rows() <= all.distinct(window.partitionBy()) * count);
     }
-    return top instanceof Rel.Limit limit && limit.offset() == 0 && mostRows(rows.rel()) <= limit.count();
+    return top instanceof Rel.Limit limit
+        && limit.offset() == 0
+        && mostRows(rows.rel()) <= limit.count();
   }
 
   /** It counts on no condition, since a guess of too few rows would cost calls. */
@@ -204,13 +215,22 @@ public final class CandidatesFirst {
     return estimator
         .of(
             SharedQueries.everywhere(
-                rel, each -> Rels.rewrite(each, node -> switch (node) {
-                  case Rel.Filter filter -> filter.input();
-                  case Rel.Join join when join.kind() == JoinKind.SEMI || join.kind() == JoinKind.ANTI -> join.left();
-                  case Rel.Join join when join.kind() == JoinKind.INNER ->
-                      new Rel.Join(JoinKind.FULL, join.left(), join.right(), join.condition());
-                  default -> node;
-                })))
+                rel,
+                each ->
+                    Rels.rewrite(
+                        each,
+                        node ->
+                            switch (node) {
+                              case Rel.Filter filter -> filter.input();
+                              case Rel.Join join
+                                  when join.kind() == JoinKind.SEMI
+                                      || join.kind() == JoinKind.ANTI ->
+                                  join.left();
+                              case Rel.Join join when join.kind() == JoinKind.INNER ->
+                                  new Rel.Join(
+                                      JoinKind.FULL, join.left(), join.right(), join.condition());
+                              default -> node;
+                            })))
         .rows();
   }
 

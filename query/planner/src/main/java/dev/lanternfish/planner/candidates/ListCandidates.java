@@ -3,7 +3,6 @@ package dev.lanternfish.planner.candidates;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
-import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
@@ -106,7 +105,8 @@ final class ListCandidates {
       case Rel.Barrier view when input.areCertain() && !(view.secret() && looksUp(input)) ->
           under(node, input);
       case Rel.Limit _ when input.areCertain() -> under(node, input);
-      case Rel.Limit limit when !limit.keepsAll() -> Optional.of(CandidateWindows.within(limit, input, estimator));
+      case Rel.Limit limit when !limit.keepsAll() ->
+          Optional.of(CandidateWindows.within(limit, input, estimator));
       default -> Optional.empty();
     };
   }

@@ -26,7 +26,9 @@ record Lookup(
     Term link,
     Variable number,
     Term size,
-    Term wanted, Term test, boolean shared,
+    Term wanted,
+    Term test,
+    boolean shared,
     Variable passes,
     Variable last,
     List<Rel.AggregateValue> calls) {
@@ -48,7 +50,8 @@ record Lookup(
         number,
         replace.apply(size),
         replace.apply(wanted),
-        replace.apply(test), shared,
+        replace.apply(test),
+        shared,
         passes.fresh(),
         last.fresh(),
         callsOver(replace));

@@ -53,11 +53,21 @@ record Partners(Candidates rows, List<Equality> keys, Variable place) {
   }
 
   /** Tries the places that a function gives for the numbers from 1 to {@code size}. */
-  Lookup search(UnaryOperator<Term> placeOf, Term size, Term wanted, Term test) {
-    return lookup(placeOf, size, wanted, test, false, List.of());
+  Lookup search(
+      UnaryOperator<Term> placeOf,
+      Term size,
+      Term wanted,
+      Term test,
+      List<Rel.AggregateValue> calls) {
+    return lookup(placeOf, size, wanted, test, false, calls);
   }
 
-  private Lookup lookup(UnaryOperator<Term> placeOf, Term size, Term wanted, Term test, boolean shared,
+  private Lookup lookup(
+      UnaryOperator<Term> placeOf,
+      Term size,
+      Term wanted,
+      Term test,
+      boolean shared,
       List<Rel.AggregateValue> calls) {
     Variable number = new Variable("partner", SqlType.BIGINT);
     Unknowns unknowns = rows.unknowns();
@@ -82,7 +92,8 @@ record Partners(Candidates rows, List<Equality> keys, Variable place) {
             number,
             size,
             wanted,
-            unknowns.rebind(test, renamed), shared,
+            unknowns.rebind(test, renamed),
+            shared,
             new Variable("passes", SqlType.BIGINT),
             new Variable("last", SqlType.BIGINT),
             ((Rel.Aggregate) Rels.copy(totals, new HashMap<>())).calls()));
@@ -90,11 +101,14 @@ record Partners(Candidates rows, List<Equality> keys, Variable place) {
 
   /** A value of the partner in one place, which must have one. */
   Term valueAt(Term wantedPlace, Term value) {
-    return lookup(_ -> wantedPlace, ONE, ONE, Logic.TRUE, false, List.of(anyValue(value))).results().getLast();
+    return lookup(_ -> wantedPlace, ONE, ONE, Logic.TRUE, false, List.of(anyValue(value)))
+        .results()
+        .getLast();
   }
 
   static Rel.AggregateValue anyValue(Term value) {
-    return new Rel.AggregateValue(new Variable("value", value.type()), "any_value", List.of(value), false, null, List.of());
+    return new Rel.AggregateValue(
+        new Variable("value", value.type()), "any_value", List.of(value), false, null, List.of());
   }
 
   static Term anyOf(Term count) {

@@ -1,6 +1,5 @@
 package dev.lanternfish.planner.candidates;
 
-import dev.lanternfish.planner.algebra.Equality;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -18,6 +17,7 @@ import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Lazy;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
@@ -188,7 +188,10 @@ final class TrialChain {
 
   private static List<Term> groupOf(Term link) {
     List<Term> keys = Logic.conjuncts(link);
-    return keys.stream().limit(keys.size() - 1).map(key -> Equality.of(key).orElseThrow().left()).toList();
+    return keys.stream()
+        .limit(keys.size() - 1)
+        .map(key -> Equality.of(key).orElseThrow().left())
+        .toList();
   }
 
   private List<Variable> lookUp(Lookup written, List<Term> guard) {
@@ -213,7 +216,9 @@ final class TrialChain {
             rows,
             owner,
             guard.isEmpty() ? size : Logic.when(Logic.and(guard), size),
-            wanted, lookup.shared() ? groupOf(link) : null, number,
+            wanted,
+            lookup.shared() ? groupOf(link) : null,
+            number,
             trial);
     rows = new Rel.Join(JoinKind.LEFT, rows, lookup.partners(), link);
     Term passes = compute(lookup.test(), List.of());

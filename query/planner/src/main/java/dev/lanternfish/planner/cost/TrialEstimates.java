@@ -1,12 +1,13 @@
 package dev.lanternfish.planner.cost;
 
-import dev.lanternfish.planner.algebra.Equality;
-import java.util.List;
-import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.planner.algebra.Equality;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
+import java.util.List;
+
 /** Estimates the rows of a lookup's trials. */
 record TrialEstimates(Estimator estimator) {
   private static final double TRIALS_PER_PASS = 2;
@@ -22,7 +23,10 @@ record TrialEstimates(Estimator estimator) {
             .map(Equality::right)
             .toList();
     double size = Math.max(1, partners.rows() / Math.max(1, partners.distinct(keys)));
-    double trials = tried.wanted() instanceof Term.Literal(_, Long wanted) ? Math.min(size, wanted * TRIALS_PER_PASS) : size;
+    double trials =
+        tried.wanted() instanceof Term.Literal(_, Long wanted)
+            ? Math.min(size, wanted * TRIALS_PER_PASS)
+            : size;
     trials = tried.sharedBy() == null ? trials : Math.min(trials, TRIALS_PER_PASS);
     // Rows that share partners share their calls too.
     return owners

@@ -232,9 +232,13 @@ public final class PhysicalPlanner {
       return callPlanner.calls(calls, callInputs.forLimitedPieces(calls, rows));
     }
     if (callInputs.job() && rounds == null && calls.isStopped() && mayComeAnew(rows, calls)) {
-      rows = sort(
-              new Rel.Sort(calls.input(), rows.columns().stream().map(Ordering::ascending).toList()),
-              rows, Set.copyOf(rows.columns()), Limit.ALL);
+      rows =
+          sort(
+              new Rel.Sort(
+                  calls.input(), rows.columns().stream().map(Ordering::ascending).toList()),
+              rows,
+              Set.copyOf(rows.columns()),
+              Limit.ALL);
     }
     return readInPart || calls.isStopped() || rounds != null
         ? callPlanner.calls(calls, flows.gather(rows))
@@ -247,7 +251,11 @@ public final class PhysicalPlanner {
         && !rows.columns().isEmpty()
         && estimator.of(calls.input()).rows() <= Estimator.FEW_PAIRS
         && SharedQueries.nodes(calls.input()).stream()
-            .noneMatch(node -> node instanceof Rel.Calls || node instanceof Rel.Generate || node instanceof Rel.Recursive)
+            .noneMatch(
+                node ->
+                    node instanceof Rel.Calls
+                        || node instanceof Rel.Generate
+                        || node instanceof Rel.Recursive)
         && (Rels.draws(calls) || estimator.largestScan(calls) > ROWS_OF_ONE_READER);
   }
 

@@ -75,7 +75,8 @@ final class TrialPlanner {
                 rows.flow().node(),
                 rows.column(tried.owner()),
                 rows.column(tried.size()),
-                rows.column(tried.wanted()), tried.sharedBy() == null ? null : rows.columns(tried.sharedBy()));
+                rows.column(tried.wanted()),
+                tried.sharedBy() == null ? null : rows.columns(tried.sharedBy()));
         yield flows.extend(rows.flow(), opener, Rels.defined(tried));
       }
       case Rel.SumUpPartners sums -> {

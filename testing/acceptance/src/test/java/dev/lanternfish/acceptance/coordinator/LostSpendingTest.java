@@ -124,7 +124,6 @@ class LostSpendingTest {
   }
 
   @Test
-  
   void aReplayDoesNotSpendALimitsAllowanceAgain() {
     assertThat(limitedAtTheKill).as("it was still running at the kill").isLessThan(900);
     // One worker's sub-batch, and as many requests that were open at the kill.

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalNode;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -150,6 +151,7 @@ class RecoveryTest {
       value = {
         "wide|''",
         "wide|ORDER BY t.id % 2",
+        "(SELECT id, body FROM wide WHERE id <= 30000 AND ai_filter(body, 'any?') EXCEPT SELECT 0, '')|''",
         "(SELECT id, max(body) AS body FROM wide GROUP BY id)|''"
       })
   void aReplayDoesNotSpendALimitsAllowanceAgain(String rows, String order) throws Exception {
@@ -167,6 +169,12 @@ class RecoveryTest {
     victim.kill();
     assertThat(result.get(3, MINUTES)).hasSize(limit);
     assertThat(cluster.gateway().stats().distinctInputs).isLessThanOrEqualTo(limit + 3 * 16);
+  }
+
+  @Test
+  @KnownBug(value = "K10", intermittent = true)
+  void aReplayOfASampleDoesNotSpendALimitsAllowanceAgain() throws Exception {
+    aReplayDoesNotSpendALimitsAllowanceAgain("(SELECT * FROM wide WHERE random() < 0.5)", "");
   }
 
   /** Here the calls stand above a join with the LIMIT's rows, and run on the workers. */

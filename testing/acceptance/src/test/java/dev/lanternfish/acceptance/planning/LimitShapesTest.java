@@ -1,6 +1,5 @@
 package dev.lanternfish.acceptance.planning;
 
-import dev.lanternfish.planner.calls.Obstacle;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +11,7 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.acceptance.planning.LimitShape.Ending;
 import dev.lanternfish.acceptance.planning.LimitShape.Operator;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.planner.calls.Obstacle;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -138,7 +138,9 @@ class LimitShapesTest {
             .map(obstacle -> obstacle.describe(""))
             .toArray(String[]::new);
     for (LimitShape shape : Streams.concat(LimitShape.ofDepth(1), sample(2), sample(3)).toList()) {
-      assertThat(sql.rows("EXPLAIN " + shape.limited("plan")).toString()).as("%s", shape).doesNotContain(bugs);
+      assertThat(sql.rows("EXPLAIN " + shape.limited("plan")).toString())
+          .as("%s", shape)
+          .doesNotContain(bugs);
     }
   }
 

@@ -390,9 +390,8 @@ class MovedCallsTest {
   @ValueSource(
       strings = {
         "SELECT * FROM (VALUES (4), (6)) c (n), LATERAL (SELECT id FROM many m WHERE id <= 300 AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) LIMIT n) m",
- "SELECT * FROM (VALUES (0), (1)) c (n), LATERAL (SELECT id FROM many m WHERE id / 3000 = n AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) LIMIT 5) m"
+        "SELECT * FROM (VALUES (0), (1)) c (n), LATERAL (SELECT id FROM many m WHERE id / 3000 = n AND EXISTS (SELECT FROM many WHERE id = m.id AND ai_filter(body, 'Is it?')) LIMIT 5) m"
       })
-  
   void aCountOfEachRowStopsCallsInAnySubquery(String query) throws Exception {
     aLimitStopsCallsThroughGroupsAndSets(query);
   }
@@ -401,7 +400,9 @@ class MovedCallsTest {
   @ValueSource(
       strings = {
         "SELECT id FROM many WHERE id IN (SELECT id FROM notes WHERE ai_filter(body, 'Is it?', model => 'warm')) ORDER BY body LIMIT 10",
-        "SELECT m.id, n.id FROM many m LEFT JOIN (SELECT id FROM notes WHERE ai_filter(body, 'Is it?', model => 'warm')) n USING (id) ORDER BY 1, 2 LIMIT 10"
+        "SELECT m.id, n.id FROM many m LEFT JOIN (SELECT id FROM notes WHERE ai_filter(body, 'Is it?', model => 'warm')) n USING (id) ORDER BY 1, 2 LIMIT 10",
+        "SELECT m.id, answer FROM many m JOIN (SELECT id, ai_complete(body, model => 'warm') AS answer FROM many) n ON n.id = m.id / 3 ORDER BY 1 DESC LIMIT 10",
+        "WITH w AS (SELECT id FROM many WHERE ai_filter(body, 'Is it?', model => 'warm')) SELECT * FROM w a JOIN w b USING (id) ORDER BY 1 LIMIT 10"
       })
   void aLimitStopsRandomAnswersThatAJoinHolds(String query) throws Exception {
     aLimitStopsCallsThroughGroupsAndSets(query);
@@ -416,6 +417,61 @@ class MovedCallsTest {
       })
   void aLimitStopsCallsWhereNoCountOfRowsIsSureToBeEnough(String query) throws Exception {
     aLimitStopsCallsThroughGroupsAndSets(query);
+  }
+
+  @Test
+  @KnownBug("Z3580")
+  void aJobsLimitStopsRandomAnswersThatAJoinHolds() throws Exception {
+    sql.run(
+        "SUBMIT JOB drawn AS CREATE TABLE drawn AS SELECT id FROM many WHERE id IN (SELECT id FROM notes WHERE ai_filter(body, 'Is it?', model => 'warm')) ORDER BY body LIMIT 10");
+    sql.run("WAIT FOR JOB drawn");
+
+    assertThat(calls()).isLessThanOrEqualTo(LIMIT_BOUND);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id FROM notes WHERE ai_filter(body, 'Is it?') EXCEPT SELECT id FROM notes WHERE id < 200 ORDER BY 1 LIMIT (SELECT 10)",
+        "SELECT id FROM notes, generate_series(id, id) WHERE ai_filter(body, 'Is it?') EXCEPT SELECT id FROM notes WHERE id < 200 ORDER BY 1 LIMIT 10",
+        "SELECT nth_value(ai_complete(body), 2) OVER (ORDER BY id ROWS 2 PRECEDING) FROM notes ORDER BY id DESC LIMIT 10"
+      })
+  @KnownBug("Z3581")
+  void aLimitStopsCallsInAnyPlan(String query) throws Exception {
+    aLimitStopsCallsThroughGroupsAndSets(query);
+  }
+
+  @Test
+  @KnownBug("Z3582")
+  void aLimitOverManyGroupsAsksNothingAfterItsLast() throws Exception {
+    aLimitStopsCallsThroughGroupsAndSets(
+        "SELECT n, count(*) FROM topics WHERE ai_filter(topic, 'Is it?') = (n <= 10 OR n > 400) GROUP BY 1 ORDER BY 1 LIMIT 10");
+  }
+
+  @Test
+  void aLimitStopsTheCallsOfASlidingFrameInAnotherOrder() throws Exception {
+    aLimitStopsCallsThroughGroupsAndSets(
+        "SELECT max(ai_complete(body)) OVER (ORDER BY id ROWS 2 PRECEDING) FROM many ORDER BY id DESC LIMIT 10");
+  }
+
+  @Test
+  void aRowThatIsTriedManyTimesHasOneRandomAnswer() throws Exception {
+    assertThat(
+            sql.rows(
+                "SELECT id FROM many m WHERE EXISTS (SELECT FROM notes WHERE id = 1 + m.id % 7 AND ai_filter('one text', 'Is it?', model => 'warm') = (id > 0)) ORDER BY body LIMIT 900"))
+        .hasSize(900);
+
+    assertThat(calls()).isEqualTo(7);
+  }
+
+  @Test
+  void aLargeCountOfEachRowTakesNoQuadraticTime() throws Exception {
+    assertThat(
+            sql.rows(
+                "SELECT FROM (VALUES (3000)) c (most), LATERAL (SELECT FROM topics WHERE ai_filter(topic, 'Is it?') LIMIT most) t LIMIT 5000"))
+        .hasSize(3000);
+
+    assertThat(calls()).isLessThanOrEqualTo(3000 + LIMIT_BOUND);
   }
 
   @Test
@@ -543,9 +599,11 @@ class MovedCallsTest {
 
   /** The series keeps each from listing its candidates first. */
   @ParameterizedTest
-  @ValueSource(strings = {
-    "SELECT * FROM (SELECT ticket, count(*) AS found FROM notes n, generate_series(id, id) WHERE %s GROUP BY 1) g WHERE EXISTS (SELECT FROM tickets WHERE id = ticket AND ai_filter(found || body, 'Is it?')) ORDER BY 1",
-    "SELECT ticket, count(*) FROM (SELECT ticket FROM notes n, generate_series(id, id) WHERE %s ORDER BY ticket, id LIMIT 200) l GROUP BY 1 ORDER BY 1"})
+  @ValueSource(
+      strings = {
+        "SELECT * FROM (SELECT ticket, count(*) AS found FROM notes n, generate_series(id, id) WHERE %s GROUP BY 1) g WHERE EXISTS (SELECT FROM tickets WHERE id = ticket AND ai_filter(found || body, 'Is it?')) ORDER BY 1",
+        "SELECT ticket, count(*) FROM (SELECT ticket FROM notes n, generate_series(id, id) WHERE %s ORDER BY ticket, id LIMIT 200) l GROUP BY 1 ORDER BY 1"
+      })
   void aFailedRowJustAfterTheLimitDoesNoHarmToAStream(String query) throws Exception {
     aFailedRowFailsALimitOnlyIfItsGroupIsWanted(query, "min");
   }

@@ -45,6 +45,8 @@ final class StackedQueries {
           "SELECT a, b || sum(a) OVER (PARTITION BY a / 4 ORDER BY a) AS b FROM ROWS l",
           "SELECT a, n::text AS b FROM (SELECT a, row_number() OVER (PARTITION BY a / 3 ORDER BY a) n FROM ROWS l) w WHERE n <= 2",
           "SELECT a, b FROM (SELECT *, rank() OVER (PARTITION BY a / 3 ORDER BY a) n FROM ROWS l) w WHERE n < 3",
+          "SELECT a, string_agg(ANSWER('k' || a), '') OVER (ORDER BY a ROWS BETWEEN 2 PRECEDING AND 1 FOLLOWING) AS b FROM ROWS l",
+          "SELECT a, concat(first_value(b) OVER w, last_value(b) OVER w) AS b FROM ROWS l WINDOW w AS (PARTITION BY a / 5 ORDER BY md5(b) RANGE BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)",
           "SELECT a, 'rest' AS b FROM ROWS l ORDER BY a DESC OFFSET 3",
           "SELECT a, 'top' AS b FROM ROWS l ORDER BY a LIMIT 15",
           "SELECT a, unnest(ARRAY[b, 'more']) AS b FROM ROWS l",
@@ -56,7 +58,7 @@ final class StackedQueries {
           "SELECT a, 'x' AS b FROM ROWS l INTERSECT SELECT a, 'x' FROM ROWS r",
           "SELECT a, 'x' AS b FROM ROWS l INTERSECT ALL SELECT a, 'x' FROM ROWS r");
 
-  private static final Pattern INPUT = Pattern.compile("ROWS");
+  private static final Pattern INPUT = Pattern.compile("ROWS(?! BETWEEN)");
   private static final Pattern PREDICATE = Pattern.compile("PASSES\\(([^)]*)\\)");
 
   private final Random random;
