@@ -115,7 +115,9 @@ public final class DirectoryStore implements ObjectStore {
 
   /** Comes before a restore, in case only the files of an earlier store were removed. */
   public void removeEmptyFolders() {
-    DirectoryFence.removeEmptyFolders(root);
+    if (Files.isDirectory(root)) {
+      DirectoryFence.removeEmptyFolders(root);
+    }
   }
 
   @Override

@@ -122,7 +122,6 @@ class RestoreInPlaceTest {
   }
 
   private void emptyAndRestore(ObjectStore place) {
-    List.of("catalog/head", "catalog/head-next").forEach(place::delete);
     place.list("").forEach(file -> place.delete(file.key()));
     Restore.run(backup, place, LAYOUT, _ -> Change.NONE);
   }

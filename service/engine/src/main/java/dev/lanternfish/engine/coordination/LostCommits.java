@@ -62,8 +62,13 @@ public final class LostCommits {
   /**
    * Comes before a client is told 08007, since it may look for its write through any coordinator.
    */
-  public void announce() {
+  void announce() {
     coordinators.askAll(UNDECIDED, catalog.lastUndecided());
+  }
+
+  /** Any entry that this coordinator has sent follows a version that it has read. */
+  void doubtNextEntry() {
+    catalog.settleBeforeReading(catalog.cached().version() + 1);
   }
 
   /** Comes before this coordinator serves, since the others may learn only later that it joined. */

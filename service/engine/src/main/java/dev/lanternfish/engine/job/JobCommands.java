@@ -14,6 +14,7 @@ import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.batch.BatchEntry;
 import dev.lanternfish.engine.batch.BatchOrder;
+import dev.lanternfish.engine.coordination.ClientCommit;
 import dev.lanternfish.engine.query.ResolvedNames;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.Services;
@@ -359,14 +360,25 @@ public final class JobCommands {
     var _ = withJob(store.cached(), name);
     Edit recall = catalog -> history.recall(catalog, name);
     Edit keepRecord = scope.services().tracker().recording(scope.tracked());
-    store.commit(
+    Function<CatalogSnapshot, Change> update =
         latest -> {
           scope.tracked().checkNotCancelled();
           scope.caller().checkSession(new CatalogView(latest));
           Change recalled = recall.changeOf(latest);
           Change change = edit.changeOf(latest.with(recalled));
           return change.isEmpty() ? change : recalled.and(change).and(keepRecord.changeOf(latest));
-        });
+        };
+    var _ =
+        new ClientCommit(
+                scope.services().lostCommits(), scope.tracked()::checkNotCancelled, _ -> {})
+            .run(
+                propose ->
+                    store.commit(
+                        latest -> {
+                          Change change = update.apply(latest);
+                          propose.run();
+                          return change;
+                        }));
   }
 
   private static JobEntry owned(CatalogView catalog, String name, Principal principal) {

@@ -49,7 +49,7 @@ record OutsideSessionCommit(
   @Override
   public void record(CommitAttempt attempt) {
     keepAsInDoubt.run();
-    store.commit(staged.beforeSending()::changeOf);
+    var _ = session.unlessCancelled(() -> store.commit(staged.beforeSending()::changeOf));
     stillWanted.run();
   }
 

@@ -12,6 +12,7 @@ import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.activity.QueryInfo;
+import dev.lanternfish.engine.coordination.ClientCommit;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.pgwire.Session.Status;
@@ -22,7 +23,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -366,7 +366,7 @@ final class TransactionBlock {
                 this::checkMayCommit)
             .commit(keepRecords);
       }
-      return new StoppableCommit(host::checkNotStopped, this::leaveRunning)
+      return new ClientCommit(services.lostCommits(), host::checkNotStopped, snapshot::closeAfter)
           .run(
               propose ->
                   staged.commit(
@@ -378,18 +378,9 @@ final class TransactionBlock {
     } catch (SqlException e) {
       if (e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
         writes.settleAll(QueryInfo.State.IN_DOUBT);
-        services.lostCommits().announce();
       }
       throw e;
     }
-  }
-
-  private void leaveRunning(CompletableFuture<?> commit, SqlException told) {
-    if (told.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
-      // Any entry that it has sent follows a version that this coordinator has read.
-      services.catalog().settleBeforeReading(services.catalog().cached().version() + 1);
-    }
-    snapshot.closeAfter(commit);
   }
 
   private void pause(Duration time) {

@@ -211,6 +211,42 @@ class SilentCatalogTest {
   }
 
   @Test
+  void aSubmitThatWasLeftIsSettledByAnotherCoordinatorsRead() throws Exception {
+    var landed = new CompletableFuture<Boolean>();
+    var silent =
+        new InMemoryStore() {
+          @Override
+          public boolean putIfAbsent(String key, byte[] content) {
+            if (!key.contains("/log/") || !new String(content, UTF_8).contains("/late\"")) {
+              return super.putIfAbsent(key, content);
+            }
+            catalogAnswers.join();
+            landed.complete(super.putIfAbsent(key, content));
+            return landed.join();
+          }
+        };
+    try (var node = new ScriptedCoordinator("node", silent);
+        var other = new ScriptedCoordinator("other", silent);
+        LocalSession session = node.coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test")) {
+      node.lead(other);
+      session.query("SET statement_timeout = '1s'");
+      catalogAnswers = new CompletableFuture<>();
+      try {
+        SqlException error = null;
+        while (catalogAnswers.getNumberOfDependents() == 0) {
+          error = session.run("SUBMIT JOB late AS CREATE TABLE t AS SELECT 1", 1).join().error();
+        }
+        assertThat(error).hasMessageContaining("may or may not");
+        var _ = other.catalog.snapshot();
+      } finally {
+        catalogAnswers.complete(null);
+      }
+
+      assertThat(landed.join()).isFalse();
+    }
+  }
+
+  @Test
   void aCommitThatWasLeftIsSettledAndOneThatWaitedBehindItIsNeverMade() throws Exception {
     var landed = new CompletableFuture<Boolean>();
     var silent =

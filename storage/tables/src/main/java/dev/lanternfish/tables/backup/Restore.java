@@ -55,6 +55,9 @@ public final class Restore {
       BackupLayout layout,
       Function<CatalogSnapshot, Change> pause) {
     Source source = new Source(from, layout, Source::fail);
+    if (place instanceof DirectoryStore directory && place.list("").isEmpty()) {
+      directory.removeEmptyFolders();
+    }
     Installation.requireNoStore(place);
 
     TargetClaim.make(CLAIM, from, source.catalog().version(), place);
@@ -125,9 +128,6 @@ public final class Restore {
 
   /** Where no late request of an earlier store in the place can change a file. */
   private static ObjectStore outOfReach(ObjectStore place) {
-    if (place instanceof DirectoryStore directory) {
-      directory.removeEmptyFolders();
-    }
     return place.isRemote() ? RestoredStore.begin(place) : place;
   }
 

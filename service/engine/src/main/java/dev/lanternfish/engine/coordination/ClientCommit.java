@@ -1,4 +1,4 @@
-package dev.lanternfish.engine.session;
+package dev.lanternfish.engine.coordination;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
@@ -7,27 +7,33 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** A commit on a thread of its own, which its session can leave if the store is silent. */
-final class StoppableCommit {
+/**
+ * A commit for which a client waits. It has a thread of its own, so that the session can leave it
+ * if the store is silent. Before the client is told 08007, every coordinator is told to settle it.
+ */
+public final class ClientCommit {
   private static final Duration POLL = Duration.ofMillis(50);
 
   /** After a cancel, a store that answers has this long to give the true outcome. */
   private static final Duration GRACE = Duration.ofMillis(1500);
 
+  private final LostCommits lost;
   private final Runnable checkNotStopped;
-  private final BiConsumer<CompletableFuture<?>, SqlException> leave;
+  private final Consumer<CompletableFuture<?>> leave;
   private boolean proposed;
   private @Nullable SqlException stop;
 
   /**
-   * @param leave takes the end of a commit that is left running, and what its client is told
+   * @param leave takes the end of a commit that is left running
    */
-  StoppableCommit(Runnable checkNotStopped, BiConsumer<CompletableFuture<?>, SqlException> leave) {
+  public ClientCommit(
+      LostCommits lost, Runnable checkNotStopped, Consumer<CompletableFuture<?>> leave) {
     this.checkNotStopped = checkNotStopped;
+    this.lost = lost;
     this.leave = leave;
   }
 
@@ -35,7 +41,22 @@ final class StoppableCommit {
    * @param commit takes a check, which it must run for each entry before it sends that
    * @throws SqlException 08007 if it was stopped while an entry may have been on its way
    */
-  <T> T run(Function<Runnable, T> commit) {
+  public <T> T run(Function<Runnable, T> commit) {
+    try {
+      return await(commit);
+    } catch (SqlException e) {
+      if (isUnknown(e)) {
+        lost.announce();
+      }
+      throw e;
+    }
+  }
+
+  private static boolean isUnknown(SqlException outcome) {
+    return outcome.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN;
+  }
+
+  private <T> T await(Function<Runnable, T> commit) {
     CompletableFuture<T> outcome =
         CompletableFuture.supplyAsync(
             () -> commit.apply(this::propose), Thread::startVirtualThread);
@@ -46,7 +67,10 @@ final class StoppableCommit {
     } catch (SqlException reason) {
       SqlException error = stop(reason);
       if (!endsWithin(outcome, GRACE)) {
-        leave.accept(outcome, error);
+        if (isUnknown(error)) {
+          lost.doubtNextEntry();
+        }
+        leave.accept(outcome);
         throw error;
       }
     }
