@@ -84,7 +84,7 @@ public final class Heap {
    *
    * @param recent what the caller has taken already, which may all be young and still in use
    */
-  static void require(long bytes, long recent) {
+  public static void require(long bytes, long recent) {
     if (!fits(bytes + Math.min(recent, young()), DOUBTFUL_SHARE)
         && (bytes > MAX_BYTES * STATEMENTS_SHARE || !fitsOnceCollected(bytes))) {
       throw shortage(null);

@@ -1,5 +1,8 @@
 package dev.lanternfish.tables;
 
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
 import static dev.lanternfish.tables.Warehouse.scanAll;
@@ -41,20 +44,16 @@ class SmallHeapTest {
     LONG_VECTORS,
     MANY_INDEX_BUILDS,
     MANY_FILES,
-    MANY_WRITTEN_FILES,
+    MANY_WRITTEN_FILES, MANY_PARTITIONS,
     MANY_EQUALITY_DELETES,
     LONG_HISTORY,
     LARGE_FILE
   }
 
-  @Test
-  @KnownBug("Z3004")
-  void aWriteOfManyFilesFits(@TempDir Path directory) throws Exception {
-    itFits(Input.MANY_WRITTEN_FILES, directory);
-  }
+  
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "MANY_WRITTEN_FILES")
+  @EnumSource
   void itFits(Input input, @TempDir Path directory) throws Exception {
     Path log = directory.resolve("log");
     Process node =
@@ -94,7 +93,8 @@ class SmallHeapTest {
         assertThat(DerivedFiles.roots(warehouse.catalog.snapshot())).hasSize(1);
       }
       case MANY_FILES -> listManyFiles(warehouse);
-      case MANY_WRITTEN_FILES -> appendManyFiles(warehouse);
+      case MANY_PARTITIONS -> writeManyPartitions(warehouse);
+ case MANY_WRITTEN_FILES -> appendManyFiles(warehouse);
       case MANY_EQUALITY_DELETES -> applyManyDeletes(warehouse);
       case LONG_HISTORY -> loadLongHistories(warehouse);
       case LARGE_FILE -> readLargeFile(store);
@@ -139,13 +139,25 @@ class SmallHeapTest {
         .hasSize(25_000);
   }
 
-  private static void appendManyFiles(Warehouse warehouse) {
+  private static Table createWideTable(Warehouse warehouse, String partitioning) {
     warehouse.create(
-        "",
+        partitioning,
         IntStream.range(0, 60)
             .mapToObj(i -> column("c" + i, SqlType.BIGINT))
             .toArray(TableColumn[]::new));
-    Table table = warehouse.table();
+    return warehouse.table();
+  }
+
+  private static void writeManyPartitions(Warehouse warehouse) {
+    Table table = createWideTable(warehouse, "c0");
+    List<List<@Nullable Object>> rows =
+        LongStream.range(0, 2_500).mapToObj(i -> Collections.<@Nullable Object>nCopies(60, i)).toList();
+
+    assertThat(warehouse.write(table.writeTarget(), rows)).hasSize(2_500);
+  }
+
+  private static void appendManyFiles(Warehouse warehouse) {
+    Table table = createWideTable(warehouse, "");
     String one =
         warehouse
             .write(table.writeTarget(), List.of(Collections.nCopies(60, 1L)))
@@ -163,6 +175,9 @@ class SmallHeapTest {
 
     assertThat(warehouse.table().metadata().currentSnapshot().summary())
         .containsEntry("total-data-files", "10000");
+    List<String> all = table.scatteredFiles(written);
+    Warehouse.assertFails(
+        () -> warehouse.commit(transaction -> transaction.replace(Warehouse.T, all, List.of())), SqlState.OUT_OF_MEMORY, "out of memory");
   }
 
   private static void applyManyDeletes(Warehouse warehouse) {

@@ -1,5 +1,8 @@
 package dev.lanternfish.planner.decision;
 
+import com.google.common.collect.Maps;
+import java.util.stream.Stream;
+
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -79,15 +82,43 @@ final class Candidates {
             term, part -> part instanceof Term.ModelAnswer call && call.agreement() != null);
   }
 
-  /** Whether the candidates, and these terms over them, are the same in each run. */
-  boolean repeat(List<Term> terms) {
+  /**
+   * Whether the candidates, and these terms over them, are the same in each run.
+   *
+   * @param outputs all that the write takes from them
+   */
+  boolean repeat(List<Term> terms, List<Term> outputs) {
     return terms.stream().noneMatch(this::isDrawn)
-        && Rels.nodes(rel).stream()
-            .filter(node -> !(node instanceof Rel.Compute))
-            .flatMap(node -> Rels.terms(node).stream())
-            .noneMatch(this::isDrawn)
+        && termsInUse(Stream.of(terms, outputs, leftOut).flatMap(List::stream).toList()).stream().noneMatch(this::isDrawn)
         && SharedQueries.of(rel).stream()
             .noneMatch(shared -> Rels.anyTerm(shared.rel(), this::isDrawn));
+  }
+
+  /** The terms of all nodes but Computes, without the columns of a UNION ALL that nothing reads. */
+  private Set<Term> termsInUse(List<Term> wanted) {
+    Set<Term> used = new HashSet<>();
+    Set<Variable> read = Terms.variables(wanted);
+    for (int before = -1; before < read.size(); ) {
+      before = read.size();
+      for (Rel node : Rels.nodes(rel)) {
+        List<Term> own =
+            switch (node) {
+              case Rel.Compute compute -> valuesOf(read, Terms.definitions(compute.assignments()));
+              case Rel.SetOperation set when set.kind() == Rel.SetKind.UNION_ALL ->
+                  set.branches().stream()
+                      .flatMap(branch -> valuesOf(read, set.columnsOf(branch)).stream())
+                      .toList();
+              default -> Rels.terms(node);
+            };
+        read.addAll(Terms.variables(own));
+        used.addAll(node instanceof Rel.Compute ? List.of() : own);
+      }
+    }
+    return used;
+  }
+
+  private static List<Term> valuesOf(Set<Variable> read, Map<Variable, Term> values) {
+    return List.copyOf(Maps.filterKeys(values, read::contains).values());
   }
 
   /** A LIMIT may be all that ends a recursion or a series. */

@@ -127,7 +127,7 @@ public final class Decisions {
 
   /** Whether the list is the same each time, and buys no answer that the write would not. */
   public boolean areRepeatable() {
-    return candidates.repeat(List.of(action, change));
+    return candidates.repeat(List.of(action, change), outputs);
   }
 
   /**

@@ -176,4 +176,10 @@ record JobCaller(
   public boolean predatesFolderColumns() {
     return job.predatesFolderColumns();
   }
+
+  /** A view's refresh knows its rows by plans that a seed would change. */
+  @Override
+  public Optional<Long> seed() {
+    return Optional.ofNullable(job.seed()).filter(_ -> !job.movesWhole());
+  }
 }

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import java.util.concurrent.ThreadLocalRandom;
+
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -57,6 +59,7 @@ import org.jspecify.annotations.Nullable;
  * @param meanings null in one that an earlier release stored
  * @param moves null until it has lost a race
  * @param predatesFolderColumns set by the upgrade from a release whose CSV and JSON had none
+ * @param seed of its draws. Null in a template, and in a job that an earlier release started
  */
 public record JobDefinition(
     String sql,
@@ -69,12 +72,16 @@ public record JobDefinition(
     @Nullable ResolvedNames meanings,
     @Nullable Moves moves,
     @Nullable Duration deadline,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean predatesFolderColumns) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean predatesFolderColumns,
+ @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long seed) {
   public static final Keyspace<JobDefinition> KEYSPACE =
       Keyspace.of("job-definition", JobDefinition.class);
 
   /** The version of a schedule's template, and of a run that could not start. */
   private static final long NO_SNAPSHOT = 0;
+
+  /** A seed must fit a float8. */
+  private static final long SEEDS = 1L << 52;
 
   /**
    * @param versions the snapshots that it went on to. It reads its target in the last, and the
@@ -98,7 +105,7 @@ public record JobDefinition(
         ResolvedNames.along(session.names().searchPath()),
         null,
         Deadline.parse(submit.deadline()),
-        false);
+false, null);
   }
 
   /** A write, or a COPY TO. */
@@ -127,7 +134,7 @@ public record JobDefinition(
         meanings,
         null,
         deadline,
-        predatesFolderColumns);
+predatesFolderColumns, ThreadLocalRandom.current().nextLong(SEEDS));
   }
 
   /** What a materialized view stores must all be of one snapshot, with the names that it has. */
@@ -174,7 +181,7 @@ public record JobDefinition(
         meanings,
         moves,
         deadline,
-        predatesFolderColumns);
+predatesFolderColumns, seed);
   }
 
   private JobDefinition with(Moves later) {
@@ -189,7 +196,7 @@ public record JobDefinition(
         meanings,
         later,
         deadline,
-        predatesFolderColumns);
+predatesFolderColumns, seed);
   }
 
   private static Instant read(InstantSource clock) {
@@ -229,7 +236,7 @@ public record JobDefinition(
         found,
         moves,
         deadline,
-        predatesFolderColumns);
+predatesFolderColumns, seed);
   }
 
   /**
@@ -316,7 +323,7 @@ public record JobDefinition(
         meanings,
         moves,
         deadline,
-        predatesFolderColumns);
+predatesFolderColumns, seed);
   }
 
   JobDefinition withPolicyAndBudgetsOf(Settings resuming) {
@@ -332,6 +339,6 @@ public record JobDefinition(
         meanings,
         moves,
         deadline,
-        predatesFolderColumns);
+predatesFolderColumns, seed);
   }
 }

@@ -126,4 +126,9 @@ public interface Caller extends Submitter {
   default boolean predatesFolderColumns() {
     return false;
   }
+
+  /** What makes a job draw the same rows in each of its runs. */
+  default Optional<Long> seed() {
+    return Optional.empty();
+  }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.planner.rewrite.SeedDraws;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.CatalogEntry;
@@ -115,7 +116,8 @@ public final class Queries {
         : plan;
   }
 
-  private PlannedQuery planToRun(Query query, @Nullable WriteTarget target, long rowLimit) {
+  private PlannedQuery planToRun(Query written, @Nullable WriteTarget target, long rowLimit) {
+    Query query = scope.caller().seed().map(seed -> SeedDraws.apply(written, seed)).orElse(written);
     Query bounded =
         scope.catalog().isEmpty(CatalogEntry.KEYSPACE)
             ? query

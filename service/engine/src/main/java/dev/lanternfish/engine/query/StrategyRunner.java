@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.query;
 
+import static com.google.common.base.Verify.verify;
+
+import dev.lanternfish.core.Heap;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.ModelSettings;
@@ -36,10 +39,22 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
 
   /** All the pages. If a decision is refuted, it runs the plan again without any. */
   List<Page> collect(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
+    try (var claim = new Heap.Claim()) {
+      return collect(plan, inputs, claim);
+    }
+  }
+
+  private List<Page> collect(PlannedQuery plan, Map<String, Iterator<Page>> inputs, Heap.Claim claim) {
     Strategies strategies = strategies(plan, scope::remark);
     List<Page> pages = new ArrayList<>();
+    // A write gives a row for each of its files, of which there may be too many.
+    Consumer<Page> keep =
+        page -> {
+          claim.add(page.getSizeInBytes());
+          pages.add(page);
+        };
     try {
-      stream(plan, inputs, strategies).forEach(pages::add);
+      stream(plan, inputs, strategies).forEach(keep);
     } catch (Strategy.Refuted refuted) {
       scope.remark(refuted.getMessage() + "; starting again without it");
       strategies.all.forEach(Strategy::withdraw);
@@ -48,7 +63,7 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
       for (Strategy strategy : neverRefuted(_ -> {})) {
         again = strategy.prepare(again);
       }
-      executions.start(again, inputs, strategies.purpose.get()).forEach(pages::add);
+      executions.start(again, inputs, strategies.purpose.get()).forEach(keep);
     }
     return pages;
   }

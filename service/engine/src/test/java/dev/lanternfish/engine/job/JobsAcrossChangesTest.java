@@ -292,7 +292,7 @@ class JobsAcrossChangesTest {
         null,
         null,
         null,
-        false);
+        false, null);
   }
 
   private void handOnAJobThatReads(String source) throws InterruptedException {

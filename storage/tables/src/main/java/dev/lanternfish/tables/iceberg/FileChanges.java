@@ -39,8 +39,7 @@ public final class FileChanges {
 
     private static Map<String, ContentFile<?>> read(TableFiles table, List<ManifestFile> own) {
       Map<String, ContentFile<?>> files = new LinkedHashMap<>();
-      own.forEach(
-          manifest -> table.contents(manifest).forEach(file -> files.put(file.location(), file)));
+      table.contents(own).forEach(file -> files.put(file.location(), file));
       return files;
     }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.iceberg;
 
+import static dev.lanternfish.tables.iceberg.DecodedFiles.COLUMN_BYTES;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.HashMultiset;
@@ -42,8 +43,7 @@ import org.apache.iceberg.types.Types;
  * them unread.
  */
 public final class ManifestIndex {
-  /** What one column of one file takes of the heap. */
-  private static final int COLUMN_BYTES = 400;
+  
 
   private static final int DELETE_FILE_COLUMNS = 4;
   private static final long CACHED_COLUMNS = Runtime.getRuntime().maxMemory() / 12 / COLUMN_BYTES;
@@ -101,7 +101,7 @@ public final class ManifestIndex {
 
   /** Those of these data files that the table has. */
   public List<FileScanTask> named(TableMetadata table, Set<String> locations) {
-    return matching(table, Expressions.alwaysTrue(), locations).toList();
+    return DecodedFiles.list(table, matching(table, Expressions.alwaysTrue(), locations));
   }
 
   List<Candidate> candidates(TableMetadata table, Expression filter) {

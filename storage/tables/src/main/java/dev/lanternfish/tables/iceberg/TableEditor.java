@@ -54,6 +54,8 @@ import org.roaringbitmap.RoaringBitmap;
  * location; nobody sees it until the catalog points there.
  */
 public final class TableEditor {
+  
+
   public static final String PARTITIONING = "partitioning";
   private static final Map<String, String> PROPERTIES =
       Map.of(
@@ -122,7 +124,7 @@ public final class TableEditor {
   }
 
   public String append(TableMetadata table, List<WrittenFile> added) {
-    return change(table, List.of(), Lists.transform(added, file -> dataFile(table, file)));
+    return changeInSteps(table, List.of(), List.of(), added);
   }
 
   /**
@@ -149,9 +151,19 @@ public final class TableEditor {
         before.add(task.file());
       }
     }
-    List<ContentFile<?>> after = new ArrayList<>(together(writes));
-    added.forEach(file -> after.add(dataFile(table, file)));
-    return Optional.of(change(table, before, after));
+    return Optional.of(changeInSteps(table, before, together(writes), added));
+  }
+
+  /** Iceberg holds all the new files of a version, so very many are added over several. */
+  private String changeInSteps(TableMetadata table, List<ContentFile<?>> removed, List<DeleteFile> marks, List<WrittenFile> written) {
+    List<List<WrittenFile>> steps = Lists.partition(written, DecodedFiles.atOnce(table));
+    List<ContentFile<?>> first = new ArrayList<>(marks);
+    first.addAll(DecodedFiles.of(table, Iterables.getFirst(steps, List.of())));
+    String version = change(table, removed, first);
+    for (List<WrittenFile> step : Iterables.skip(steps, 1)) {
+      version = change(files.table(version), List.of(), DecodedFiles.of(table, step));
+    }
+    return version;
   }
 
   /** Writes the delete file that takes the place of a data file's own, with more positions. */
@@ -248,9 +260,8 @@ public final class TableEditor {
 
   /** The same files, in manifests that list nothing else. */
   public String rewriteManifests(TableMetadata table) {
-    List<ContentFile<?>> live = new ArrayList<>();
     TableFiles tree = new TableFiles(files, table);
-    tree.manifests(table.currentSnapshot()).forEach(each -> live.addAll(tree.contents(each)));
+    List<ContentFile<?>> live = tree.contents(tree.manifests(table.currentSnapshot()));
     return change(withoutFiles(table, table.location()), List.of(), live);
   }
 

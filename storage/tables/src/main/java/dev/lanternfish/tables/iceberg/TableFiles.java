@@ -35,6 +35,10 @@ public record TableFiles(MetadataFiles files, TableMetadata table) {
     }
   }
 
+  List<ContentFile<?>> contents(List<ManifestFile> manifests) {
+    return DecodedFiles.list(table, manifests.stream().flatMap(each -> contents(each).stream()));
+  }
+
   private static SqlException failure(String uri, Exception cause) {
     return cause instanceof SqlException named ? named : StoreException.damaged(uri, cause);
   }

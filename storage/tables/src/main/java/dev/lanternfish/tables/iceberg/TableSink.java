@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.iceberg;
 
+import dev.lanternfish.core.Heap;
+
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -89,6 +91,7 @@ public final class TableSink implements PageSink {
   private final Map<List<@Nullable Object>, OpenFile> open = new HashMap<>();
   private final List<WrittenFile> written = new ArrayList<>();
   private final List<Location> unclaimed = new ArrayList<>();
+  private final Heap.Claim descriptions = new Heap.Claim();
   private long pages;
 
   /**
@@ -189,12 +192,14 @@ public final class TableSink implements PageSink {
   public List<WrittenFile> finish() {
     flush();
     unclaimed.clear();
-    return List.copyOf(written);
+    descriptions.close();
+ return List.copyOf(written);
   }
 
   @Override
   public void close() {
-    open.values().forEach(OpenFile::discard);
+    descriptions.close();
+ open.values().forEach(OpenFile::discard);
     open.clear();
     try {
       unclaimed.forEach(file -> file.store().delete(file.key()));
@@ -293,6 +298,10 @@ public final class TableSink implements PageSink {
                 Slices.utf8Slice(ContentFileParser.toJson(described, table.spec()))));
       }
       open.remove(key);
+      // A flush still holds this file while it writes thousands of others.
+      writer = null;
+      codes.clear();
+      descriptions.add(written.getLast().description().getRetainedSize());
     }
 
     void discard() {

@@ -1,5 +1,8 @@
 package dev.lanternfish.tables.outside;
 
+
+
+import dev.lanternfish.tables.iceberg.DecodedFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
@@ -167,7 +170,7 @@ public final class IcebergAppend implements OutsideWrite {
     return operations.apply(
         table -> {
           AppendFiles append = table.newAppend().set("lanternfish.query-id", queryId);
-          written.forEach(file -> append.appendFile(TableEditor.dataFile(base, file)));
+          DecodedFiles.of(base, written).forEach(append::appendFile);
           return append;
         });
   }

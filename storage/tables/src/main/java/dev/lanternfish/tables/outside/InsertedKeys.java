@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.outside;
 
+import dev.lanternfish.tables.iceberg.DecodedFiles;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Collections2;
@@ -60,7 +61,7 @@ final class InsertedKeys {
     this.target = target;
     this.keys = keys;
     then = target.metadata();
-    ours = written.stream().map(file -> TableEditor.dataFile(then, file)).toList();
+    ours = DecodedFiles.of(then, written);
   }
 
   /** Whether another writer may have added any of them since. */

@@ -68,7 +68,7 @@ class NarrowedReadingsTest extends RaceFixture {
     assertThat(contents("digest")).isEqualTo("2new 3new 4new");
   }
 
-  @KnownBug("Z2039")
+  
   @Test
   void aDrawThatNothingUsesDoesNotFailARacedJob() throws Exception {
     aJobDoesNotPayForANextLoadWithTheSameKeys(

@@ -175,13 +175,13 @@ class RestoredStoreTest {
   }
 
   @Test
-  @KnownBug("Z3047")
+  
   void aJobShufflesItsRowsAsBefore() throws SQLException {
     assertResumedJobFindsItsAnswers("shuffled");
   }
 
   @Test
-  @KnownBug("Z3048")
+  
   void aJobSamplesItsRowsAsBefore() throws SQLException {
     assertResumedJobFindsItsAnswers("sampled");
   }
