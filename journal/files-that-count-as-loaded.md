@@ -15,14 +15,18 @@ Otherwise a file stays new unless a query (`Trial`) shows one of three things:
 A trial reads only the listing while that is enough. If a gate needs a window, an aggregate, a set operation, a recursion or an outer value, the statement is run as written up to that node, with each row's files beside it (`Trail`).
 A trial that needs a model runs after the write, on its stored answers. One that could disagree with the write may leave out no file, or the load fails.
 
-Two tests use a path and are still about rows: `row_number() = 1` among rows with equal content, and a comparison with the target's matching row. They find duplicates and stale rows.
+Some tests use a path and are still about rows: `row_number() = 1` in a partition, a comparison with the target's matching row, and whatever else the target or a model says of a row.
+The last holds unless its condition also tests the file's *time*, by a date or by an order such as `<`. A file waits for its time, but its kind never changes.
 
 **Superseded files.** If a repeat would let in more files, the first of them is tried beside only those loaded files that are no earlier. If it then passes, it waited for earlier ones, and the loads go forwards through a backlog,
-as they would have had the files come one by one. Otherwise the repeat would go back, and the files that lost are recorded. "Earlier" goes by what the statement compares: a folder's column, or the number or date that it reads out of a name.
+as they would have had the files come one by one. Otherwise the repeat would go back, and the files that lost are recorded. "Earlier" goes by what the statement ranks: a folder's column, or the number or date that it reads out of a name.
 Sorting the paths is wrong for `f9` and `f10` in one direction, and sorting their numbers in the other.
 
-**Several readings.** A file is recorded if a reading that gives rows lets it in. Of two that meet in a join, one is only consulted if it gives the written row less, is a summary, or has just some of the other's gates (`Readings`).
-So is a subquery. Two that pick their files by the same column, such as orders and items, both give rows.
+**Several readings.** A file is recorded if a reading that gives rows lets it in. One that gives the written row nothing is only consulted.
+One that adds values to another's rows records its files too, but for those that the other keeps out only until their time (`Readings`).
+
+**A wrong guess.** We first took it to be always safe to leave a file new. A tester showed in 25 minutes that it is not: such a file is summed again, or deletes a newer row (Z3620 to Z3627).
+The generated test had asked only that nothing be lost or doubled where days wait. That is why time and kind are told apart, which is a judgement of what the statement means.
 
 ## Options
 
@@ -33,7 +37,7 @@ So is a subquery. Two that pick their files by the same column, such as orders a
 | carry each row's file through the write itself | exact for random answers too (Z3500), but gives only the first proof, and changes the plans of unfinished jobs |
 | **trials beside the write** | may read the files again |
 
-Only the last was built. `ComposedLoadsTest` puts 39 gates among 18 other operators and three kinds of write.
+Only the last was built. `ComposedLoadsTest` puts 41 gates among 17 other operators and three kinds of write.
 
 ## Cost
 

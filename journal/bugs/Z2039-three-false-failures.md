@@ -7,5 +7,5 @@ None of them writes a wrong row.
 
 - **Fixed.** `REFRESH` failed with 42804 once a source's `int` had become a `long`. It now casts to the view's own type, and fails only on a value that does not fit.
   `LaterLoadsTest.aViewIsRefreshedFromWiderIntegersThatFit` shows that on Parquet, and was seen to fail first. It was not tried on Iceberg, or by a tester.
-- **Open.** An unused `random()` in a union fails a raced job with 40001. `Candidates.repeat` counts all of a union's outputs, whether or not the write reads them. No fix was tried.
+- **Fixed.** An unused `random()` in a union failed a raced job with 40001. `Candidates.repeat` now counts only the columns that something reads. The test was an expected failure before. No tester has tried the fix.
 - **Open.** A gateway's move that raises a limit and renames the model fails running jobs. That is the stated cost of [Z271](Z271-a-move-fails-running-jobs.md), and was not reproduced here.

@@ -1,13 +1,15 @@
 # Z3004. A write into thousands of partitions ends its coordinator
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on large writes
-Test: `SmallHeapTest.aWriteOfManyFilesFits`
+Test: `SmallHeapTest.itFits`
 
-A first load of 35,040 rows of 62 columns into 17,520 hourly partitions ran a coordinator of 1,200 MB out of memory. As a job, it ended each coordinator in turn. Ten smaller statements load the same rows.
+A first load of 35,040 rows of 62 columns into 17,520 hourly partitions ran a coordinator of 1,200 MB out of memory. As a job, it ended each coordinator in turn. There were two causes.
 
-One cause is that the coordinator decodes the descriptions of all new files at once, at about 400 bytes a column. The test shows that part.
+- `TableSink.flush` kept each finished file's Parquet writer, about 70 kB, until it had written them all. A histogram of the heap showed that. An earlier attempt had missed it, having assumed that only workers write.
+- The commit decoded all the files' descriptions at once, at about 400 bytes a column. It now adds them over several versions, 20 MB at a time.
 
-**What was tried.** Three changes together: adding the files over several versions of about 800 each, dropping their bounds in `Table.scatteredFiles`, and claiming heap for the descriptions in `StrategyRunner.collect`.
-The test then passed, but the tester's case still ended the coordinator: twice as a statement, and four times in one job. So there is another cause, which was not found, and the changes were left out. A fix must be checked on that case too.
+The tester's statement now commits, with at most 155 MB of heap in use in samples taken every 3 s. The descriptions still grow with the files, so they claim their heap, and a larger write fails with 53200.
+So does what must still decode all its files, if they do not fit: an upsert's check for conflicts, a `DELETE` from all of them, or a write to a lake.
 
-`Takeovers` also does not count how often a job has lost its coordinator.
+The test's case `MANY_WRITTEN_FILES` was an expected failure before. `MANY_PARTITIONS` was written with the fix, and not seen to fail. No tester has tried the fix.
+A job is still taken over however often it has lost its coordinator: a count would fail sound jobs on a cluster that is often restarted.

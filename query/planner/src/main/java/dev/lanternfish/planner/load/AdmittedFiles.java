@@ -62,7 +62,7 @@ public final class AdmittedFiles {
   public Set<String> find() {
     Set<String> admitted = admittedAmong(all);
     Set<String> usedUp = Sets.union(admitted, supersededBy(admitted)).immutableCopy();
-    if (usedUp.size() < all.size() && (outcome.has(Trait.DRAW) || outcome.has(Trait.UNPINNED))) {
+    if (usedUp.size() < all.size() && (outcome.has(Trait.DRAW) || outcome.has(Trait.UNPINNED)) && !usedUp.containsAll(passingAny(Trial.Kind.CERTAIN))) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "only_new cannot leave out files by a condition that uses a volatile function, an answer that is not stored, a system table or a table of PostgreSQL; store its values in a table first");
@@ -83,6 +83,11 @@ public final class AdmittedFiles {
       }
       admitted.addAll(passed);
     }
+    for (Route route : readings.adding()) {
+      admitted.addAll(
+          Sets.difference(
+              passing(new Trial(route, files, Trial.Kind.PATHS), some), passingAny(Trial.Kind.TIMELESS)));
+    }
     return admitted;
   }
 
@@ -94,8 +99,8 @@ public final class AdmittedFiles {
             .collect(toSet());
   }
 
-  private Set<String> passingAny(List<Route> routes, Trial.Kind kind) {
-    return routes.stream()
+  private Set<String> passingAny(Trial.Kind kind) {
+ return readings.giving().stream()
         .flatMap(route -> passing(new Trial(route, files, kind), all).stream())
         .collect(toSet());
   }
@@ -112,39 +117,27 @@ public final class AdmittedFiles {
     if (next.isEmpty()) {
       return Set.of();
     }
-    Comparator<String> age = order(comparisons);
+    Influence compared = comparisons.stream().reduce(Influence.NONE, Influence::and);
+    boolean picksFiles = !compared.has(Trait.CONTENT) && compared.exactLevel() == 0;
+ if (compared.ranks().isEmpty()) {
+      // No path tells their order. A subquery that picks whole files, least first, goes forwards.
+      
+      return picksFiles && !compared.has(Trait.GREATEST) ? Set.of() : passingAny(Trial.Kind.OWN_PATH);
+    }
+    Comparator<String> age = order(compared.ranks());
     String first = Collections.min(next, age.thenComparing(Comparator.naturalOrder()));
-    Set<String> later = Sets.filter(admitted, tag -> age.compare(tag, first) >= 0);
+    Set<String> later = Sets.filter(admitted, tag -> age.compare(tag, first) >= (picksFiles ? 1 : 0));
     if (later.isEmpty() || admittedAmong(Sets.union(left, later).immutableCopy()).contains(first)) {
       // It waits only for earlier files: the loads work through a backlog.
       return Set.of();
     }
     String last = Collections.max(next, age);
-    Set<String> superseded = new HashSet<>(passingAny(readings.giving(), Trial.Kind.OWN_PATH));
-    superseded.removeIf(tag -> age.compare(tag, last) > 0);
-    if (!readings.consulted().isEmpty()) {
-      superseded.retainAll(passingAny(readings.consulted(), Trial.Kind.PATHS));
-    }
-    return Sets.union(superseded, next);
+    return Sets.filter(passingAny(Trial.Kind.OWN_PATH), tag -> age.compare(tag, last) <= 0);
   }
 
-  /** Orders the files by what the tests take from their paths: dates and numbers before names. */
-  private Comparator<String> order(List<Influence> tests) {
+  private Comparator<String> order(Set<Term> by) {
     Map<Integer, Variable> paths = new TreeMap<>(files.pathColumns());
-    List<Variable> columns = List.copyOf(paths.values());
-    List<Ordering> keys =
-        tests.stream()
-            .flatMap(test -> test.keys().stream())
-            .distinct()
-            .sorted(
-                Comparator.comparing((Term key) -> Equality.isText(key.type()))
-                    .thenComparing(
-                        key -> Iterables.indexOf(columns, Terms.variables(key)::contains)))
-            .map(key -> Ordering.ascending(Terms.orNull(key)))
-            .toList();
-    if (keys.isEmpty()) {
-      return (_, _) -> 0;
-    }
+    List<Ordering> keys = by.stream().map(key -> Ordering.ascending(Terms.orNull(key))).toList();
     Variable tag = new Variable("tag", SqlType.TEXT);
     paths.put(files.source().columns().size(), tag);
     Rel listing =

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.load;
 
+import dev.lanternfish.expr.type.Category;
+
 import com.google.common.collect.Sets;
 import dev.lanternfish.plan.logical.Term;
 import java.util.Set;
@@ -9,10 +11,11 @@ import java.util.Set;
  *
  * @param keys what it takes from paths: their columns, or the values that it reads out of their
  *     text
+ * @param ranks the keys by which it puts files in order, the deciding one first
  * @param steps the steps of the route that it needs, by number
  * @param exactLevel up to which level the route must run as written, for the value to be right
  */
-record Influence(Set<Trait> traits, Set<Term> keys, Set<Integer> steps, int exactLevel) {
+record Influence(Set<Trait> traits, Set<Term> keys, Set<Term> ranks, Set<Integer> steps, int exactLevel) {
   enum Trait {
     /** The route's rows, if only their number. */
     OWN_ROWS,
@@ -24,6 +27,10 @@ record Influence(Set<Trait> traits, Set<Term> keys, Set<Integer> steps, int exac
     PATH,
     /** A path only as it compares with what the target has, which tells if a row is stale. */
     STORED_PATH,
+    /** Whether a path comes before or after something. */
+    ORDER,
+    /** The greatest of values that no path gives. */
+    GREATEST,
     TARGET,
     /** Which other files are new. */
     OTHER_FILES,
@@ -39,15 +46,15 @@ record Influence(Set<Trait> traits, Set<Term> keys, Set<Integer> steps, int exac
   static final Influence NONE = of();
 
   static Influence of(Trait... traits) {
-    return new Influence(Set.of(traits), Set.of(), Set.of(), 0);
+    return new Influence(Set.of(traits), Set.of(), Set.of(), Set.of(), 0);
   }
 
   static Influence ofStep(int step) {
-    return new Influence(Set.of(), Set.of(), Set.of(step), 0);
+    return new Influence(Set.of(), Set.of(), Set.of(), Set.of(step), 0);
   }
 
   static Influence exactTo(int level) {
-    return new Influence(Set.of(), Set.of(), Set.of(), level);
+    return new Influence(Set.of(), Set.of(), Set.of(), Set.of(), level);
   }
 
   boolean has(Trait trait) {
@@ -63,7 +70,8 @@ record Influence(Set<Trait> traits, Set<Term> keys, Set<Integer> steps, int exac
     return new Influence(
         Sets.union(traits, other.traits).immutableCopy(),
         Sets.union(keys, other.keys).immutableCopy(),
-        Sets.union(steps, other.steps).immutableCopy(),
+        Sets.union(ranks, other.ranks).immutableCopy(),
+ Sets.union(steps, other.steps).immutableCopy(),
         Math.max(exactLevel, other.exactLevel));
   }
 
@@ -73,20 +81,32 @@ record Influence(Set<Trait> traits, Set<Term> keys, Set<Integer> steps, int exac
 
   Influence without(Trait... dropped) {
     return new Influence(
-        Sets.difference(traits, Set.of(dropped)).immutableCopy(), keys, steps, exactLevel);
+        Sets.difference(traits, Set.of(dropped)).immutableCopy(), keys, ranks, steps, exactLevel);
   }
 
   Influence withoutPath() {
-    return without(Trait.PATH, Trait.OWN_PATH, Trait.STORED_PATH).withKeys(Set.of());
+    return without(Trait.PATH, Trait.OWN_PATH, Trait.STORED_PATH).withKeys(Set.of()).withRanks(Set.of());
   }
 
   Influence withKeys(Set<Term> others) {
-    return new Influence(traits, others, steps, exactLevel);
+    return new Influence(traits, others, ranks, steps, exactLevel);
+  }
+
+  Influence withRanks(Set<Term> others) {
+    return new Influence(traits, keys, others, steps, exactLevel);
+  }
+
+  /** Whether it tests a file's time, which will come, rather than its kind. */
+  boolean waits() {
+    return isOfPath()
+        && (has(Trait.ORDER)
+            || !ranks.isEmpty()
+            || keys.stream().anyMatch(key -> Category.of(key.type()) == Category.DATETIME));
   }
 
   /** Only what it takes to compute the value. */
   Influence needs() {
     return new Influence(
-        has(Trait.OUTER_ROW) ? Set.of(Trait.OUTER_ROW) : Set.of(), Set.of(), steps, exactLevel);
+        has(Trait.OUTER_ROW) ? Set.of(Trait.OUTER_ROW) : Set.of(), Set.of(), Set.of(), steps, exactLevel);
   }
 }

@@ -1,5 +1,12 @@
 package dev.lanternfish.planner.load;
 
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.TreeMap;
+
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.expr.Expr;
@@ -34,7 +41,7 @@ final class Influences {
   /** The variables that a path alone gives, as terms of {@link NewFiles#pathColumns}. */
   private final Map<Variable, Term> spelled = new HashMap<>();
 
-  /** Those that number the rows that agree in some content. */
+  /** Those that number the route's rows that agree in some value. */
   private final Set<Variable> copyNumbers = new HashSet<>();
 
   private final Map<SharedQuery, Influence> sharedRows = new HashMap<>();
@@ -98,7 +105,13 @@ final class Influences {
     List<Influence> parts = call.arguments().stream().map(this::of).toList();
     Influence all = parts.stream().reduce(Influence.NONE, Influence::and);
     if (keepsFirstCopy(call)) {
-      return all.withoutPath();
+      return all.withoutPath().with(Trait.CONTENT);
+    }
+    if (call.function().matches("[<>]=?") && all.has(Trait.PATH)) {
+      all = all.with(Trait.ORDER);
+      if (all.ranks().isEmpty() && parts.stream().allMatch(part -> part.has(Trait.PATH))) {
+        all = all.and(ranking(Collections.min(parts, Comparator.comparingInt(part -> part.keys().size())), false));
+      }
     }
     if (Equality.COMPARISONS.contains(call.function())
         && all.has(Trait.PATH)
@@ -110,16 +123,16 @@ final class Influences {
 
   /** The others are then rejected as duplicates, even if their paths chose the one to keep. */
   private boolean keepsFirstCopy(Term.Call call) {
-    return call.function().matches("<?=")
+    return call.function().matches("<|<?=")
         && call.arguments().getFirst() instanceof Variable number
         && copyNumbers.contains(number)
-        && isOne(call.arguments().getLast());
+        && is(call.function().equals("<") ? 2 : 1, call.arguments().getLast());
   }
 
-  private static boolean isOne(Term term) {
+  private static boolean is(long number, Term term) {
     return Logic.is(term, Expr.Form.CAST)
-        ? isOne(term.arguments().getFirst())
-        : term instanceof Term.Literal(_, Long value) && value == 1;
+        ? is(number, term.arguments().getFirst())
+        : term instanceof Term.Literal(_, Long value) && value == number;
   }
 
   /** What is read out of a path's text takes its place as a key, since it may sort otherwise. */
@@ -129,6 +142,10 @@ final class Influences {
             && parts.keys().stream().allMatch(key -> Equality.isText(key.type()))
             && !term.type().equals(SqlType.BOOLEAN);
     return readsText ? spell(term).map(key -> parts.withKeys(Set.of(key))).orElse(parts) : parts;
+  }
+
+  boolean isGivenByPath(Variable variable) {
+    return spelled.containsKey(variable);
   }
 
   private Optional<Term> spell(Term term) {
@@ -175,8 +192,11 @@ final class Influences {
         }
         return set.kind() == Rel.SetKind.UNION_ALL ? Influence.NONE : of(set.variables());
       }
+      case Rel.Sort sort -> {
+        return of(Rels.terms(sort)).and(ranking(sort.orderBy()));
+      }
       default -> {
-        Influence all = of(Rels.terms(node));
+ Influence all = of(Rels.terms(node));
         Rels.defined(node).forEach(variable -> set(variable, all));
         return all;
       }
@@ -232,8 +252,8 @@ final class Influences {
     for (Rel.WindowValue call : window.calls()) {
       set(
           call.variable(),
-          ofGroup(window.partitionBy(), call.arguments(), call.filter(), window.orderBy()));
-      if (call.function().equals("row_number") && of(window.partitionBy()).has(Trait.CONTENT)) {
+          ofGroup(window.partitionBy(), call.function(), call.arguments(), call.filter(), window.orderBy()));
+      if (call.function().equals("row_number") && of(window.partitionBy()).has(Trait.OWN_ROWS)) {
         copyNumbers.add(call.variable());
       }
     }
@@ -243,7 +263,7 @@ final class Influences {
     for (Rel.AggregateValue call : aggregate.calls()) {
       set(
           call.variable(),
-          ofGroup(aggregate.keyValues(), call.arguments(), call.filter(), call.orderBy()));
+          ofGroup(aggregate.keyValues(), call.function(), call.arguments(), call.filter(), call.orderBy()));
       if (call.function().equals(EstimateCall.AGGREGATE)) {
         add(List.of(call.variable()), Influence.of(Trait.DRAW));
       }
@@ -252,15 +272,44 @@ final class Influences {
 
   /** A path that only divides a group further, or breaks its ties, does not decide its value. */
   private Influence ofGroup(
-      List<Term> keys, List<Term> arguments, @Nullable Term filter, List<Ordering> order) {
+      List<Term> keys, String function, List<Term> arguments, @Nullable Term filter, List<Ordering> order) {
     Influence value = of(arguments).and(filter == null ? Influence.NONE : of(filter));
-    boolean breaksTies = false;
+    boolean breaksTies = value.has(Trait.CONTENT);
+    if (function.matches("min|max")) {
+      value = value.and(ranking(of(arguments), function.equals("max")));
+    } else if (!breaksTies) {
+      value = value.and(ranking(order));
+    }
     for (Ordering ordering : order) {
       Influence key = of(ordering.value());
       value = value.and(breaksTies ? key.withoutPath() : key);
       breaksTies |= key.has(Trait.CONTENT);
     }
     Influence group = of(keys);
-    return value.and(group.has(Trait.CONTENT) ? group.withoutPath() : group);
+    return value.and(group.has(Trait.CONTENT) ? group.withoutPath() : group.withKeys(Set.of()));
+  }
+
+  /** The keys after one that no path gives only break its ties. */
+  private Influence ranking(List<Ordering> order) {
+    Influence all = Influence.NONE;
+    for (Ordering ordering : order) {
+      Influence next = ranking(of(ordering.value()), ordering.descending());
+      all = all.and(next);
+      if (next.ranks().isEmpty()) {
+        break;
+      }
+    }
+    return all;
+  }
+
+  private Influence ranking(Influence value, boolean greatestFirst) {
+    if (value.keys().isEmpty()) {
+      return greatestFirst ? Influence.of(Trait.GREATEST) : Influence.NONE;
+    }
+    Collection<Variable> columns = new TreeMap<>(files.pathColumns()).values();
+    Comparator<Term> outerFolderFirst =
+        Comparator.comparing(key -> Iterables.indexOf(columns, Terms.variables(key)::contains));
+    return Influence.NONE.withRanks(
+        ImmutableSet.copyOf(ImmutableList.sortedCopyOf(outerFolderFirst, value.keys())));
   }
 }

@@ -1,5 +1,8 @@
 package dev.lanternfish.planner.load;
 
+import dev.lanternfish.plan.logical.Ordering;
+import java.util.stream.Stream;
+
 import static java.util.stream.Collectors.toSet;
 
 import dev.lanternfish.plan.ScanSource;
@@ -71,6 +74,37 @@ public record NewFiles(
                     && List.of(source, tagged, listing).contains(files)
                 ? new Rel.Scan(change.apply(files), scan.variables(), scan.positions())
                 : node;
+    return rewrite(query, rule);
+  }
+
+  /**
+   * The statement, with the paths breaking the ties of each LIMIT on the files. It then keeps the
+   * same files as a second query does.
+   */
+  public Query settleLimits(Query statement) {
+    boolean hasAny =
+        SharedQueries.relations(asRelation(statement)).stream()
+            .anyMatch(rel -> Rels.allNodes(rel).stream().anyMatch(this::areLimitedBy));
+    return hasAny
+        ? rewrite(statement, node -> areLimitedBy(node) ? Rels.mapInputs(node, this::byPaths) : node)
+        : statement;
+  }
+
+  private boolean areLimitedBy(Rel node) {
+    return node instanceof Rel.Limit && SharedQueries.nodes(node).stream().anyMatch(this::areReadBy);
+  }
+
+  private Rel byPaths(Rel rows) {
+    var influences = new Influences(this);
+    var _ = influences.ofRows(rows);
+    List<Ordering> paths =
+        Rels.variables(rows).stream().filter(influences::isGivenByPath).map(Ordering::ascending).toList();
+    return paths.isEmpty()
+        ? rows
+        : new Rel.Sort(rows, Stream.concat(Rels.order(rows).stream(), paths.stream()).distinct().toList());
+  }
+
+  private static Query rewrite(Query query, UnaryOperator<Rel> rule) {
     Rel.Compute whole =
         (Rel.Compute) SharedQueries.everywhere(asRelation(query), each -> Rels.rewrite(each, rule));
     return new Query(whole.input(), whole.assignments().stream().map(Assignment::value).toList());

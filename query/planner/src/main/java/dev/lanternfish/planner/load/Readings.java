@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.load;
 
+import java.util.Collection;
+
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -26,13 +28,6 @@ import java.util.stream.IntStream;
  * those that are only consulted about them, as in {@code day < (SELECT max(day) FROM n)}.
  */
 final class Readings {
-  /** What the written values take from a route. */
-  private enum Share {
-    NOTHING,
-    PATHS_OR_COUNTS,
-    CONTENT
-  }
-
   private static final int MAX_ROUTES = 1_000;
 
   private final NewFiles files;
@@ -44,7 +39,8 @@ final class Readings {
   private final Set<Term.Subquery> values = Sets.newIdentityHashSet();
 
   private final List<Route> giving = new ArrayList<>();
-  private final List<Route> consulted = new ArrayList<>();
+  private final List<Route> adding = new ArrayList<>();
+ private final List<Route> consulted = new ArrayList<>();
 
   Readings(Query statement, NewFiles files) {
     this.files = files;
@@ -55,17 +51,15 @@ final class Readings {
     for (Route route : joined) {
       boolean serves =
           joined.stream().anyMatch(other -> !other.equals(route) && serves(route, other));
-      (serves ? consulted : giving).add(route);
+      (!serves ? giving : reaches(route, outputs) ? adding : consulted).add(route);
     }
     List<Route> main = List.copyOf(giving);
     inSubqueries.forEach(
         (subquery, trails) -> {
           for (Route route : routes(trails)) {
-            boolean gives =
-                values.contains(subquery)
-                    && share(route, List.of(subquery.value())) == Share.CONTENT
-                    && main.stream().allMatch(other -> divideFiles(route, other));
-            (gives ? giving : consulted).add(route);
+            boolean isWritten = values.contains(subquery) && reaches(route, List.of(subquery.value()));
+ boolean serves = main.stream().anyMatch(other -> other.grainBelow(other.trail().top()) != Route.Grain.TOTAL && isHeldBackBy(route, other));
+            (!isWritten ? consulted : serves ? adding : giving).add(route);
           }
         });
   }
@@ -75,8 +69,11 @@ final class Readings {
     return giving.isEmpty() ? consulted : giving;
   }
 
-  List<Route> consulted() {
-    return consulted;
+  
+
+  /** Those that add values to the rows of the giving ones, also from files whose time is to come. */
+  List<Route> adding() {
+    return adding;
   }
 
   /** A reader does not show which outer values its WITH query uses. */
@@ -147,42 +144,32 @@ final class Readings {
     if (meeting.isUnion()) {
       return false;
     }
-    Share own = share(route, outputs);
-    Share others = share(other, outputs);
-    if ((own == Share.NOTHING) != (others == Share.NOTHING)) {
-      return own == Share.NOTHING;
+    boolean isWritten = reaches(route, outputs);
+    if (isWritten != reaches(other, outputs)) {
+      return !isWritten;
     }
     int grain =
         route.grainBelow(level).compareTo(other.grainBelow(other.trail().meeting(route.trail())));
-    if (grain > 0 || !needsPartner(meeting)) {
-      return false;
-    }
-    return own.compareTo(others) < 0
-        || (grain < 0
-            ? !divideFiles(route, other)
-            : picks(route, other).isEmpty() && !picks(other, route).isEmpty() && own == others);
+    return needsPartner(meeting)
+        && isHeldBackBy(route, other)
+        && (grain < 0 || (grain == 0 && waitsLonger(other, route)));
   }
 
-  private static Share share(Route route, List<? extends Term> written) {
-    Influence influence = route.influenceOf(written);
-    if (influence.has(Trait.CONTENT)) {
-      return Share.CONTENT;
-    }
-    return influence.has(Trait.OWN_ROWS) ? Share.PATHS_OR_COUNTS : Share.NOTHING;
+  private static boolean reaches(Route route, List<? extends Term> written) {
+    return route.influenceOf(written).has(Trait.OWN_ROWS);
   }
 
-  /**
-   * Whether each picks its files by the same part of their paths, as for orders and their items.
-   */
-  private static boolean divideFiles(Route route, Route other) {
-    return !Collections.disjoint(picks(route, other), picks(other, route));
+  /** Whether the other waits for its files' time, and a route does so no further. */
+  private static boolean isHeldBackBy(Route route, Route other) {
+    return !waitsLonger(route, other)
+        && ownPathTests(other).values().stream().anyMatch(Influence::waits);
   }
 
-  /** The columns by which a route picks its files, in tests that the other does not make. */
-  private static Set<Variable> picks(Route route, Route other) {
+  /** Whether a route tests its files' time in a way that the other does not. */
+  private static boolean waitsLonger(Route route, Route other) {
     Map<Term, Influence> tests = ownPathTests(route);
     tests.keySet().removeAll(ownPathTests(other).keySet());
-    return Terms.variables(tests.values().stream().flatMap(test -> test.keys().stream()).toList());
+    return tests.values().stream().anyMatch(Influence::waits);
   }
 
   private static Map<Term, Influence> ownPathTests(Route route) {
@@ -203,7 +190,10 @@ final class Readings {
       return !inShared.getOrDefault(reader.query(), List.of()).isEmpty()
           && isAllFromFiles(reader.query().rel());
     }
-    if (inputs.size() < 2) {
+    if (Rels.hasExactlyOneRow(rel)) {
+ return false;
+ }
+ if (inputs.size() < 2) {
       return files.areReadBy(rel) || inputs.stream().anyMatch(this::isAllFromFiles);
     }
     List<Rel> kept =

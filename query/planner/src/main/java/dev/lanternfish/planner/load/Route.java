@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.load;
 
+import dev.lanternfish.planner.algebra.Equality;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -58,7 +59,7 @@ final class Route {
 
   /** How far the rows are still told apart. */
   enum Grain {
-    FOLDERS,
+    TOTAL, FOLDERS,
     GROUPS,
     ROWS
   }
@@ -240,7 +241,9 @@ final class Route {
     aggregate.calls().forEach(call -> noteGroupValue(call.variable(), call.arguments()));
     define(aggregate.keys());
     choices.clear();
-    if (!influences.of(aggregate.keyValues()).has(Trait.CONTENT)) {
+    if (aggregate.keys().isEmpty()) {
+ grains.put(level, Grain.TOTAL);
+ } else if (!influences.of(aggregate.keyValues()).has(Trait.CONTENT)) {
       grains.put(level, Grain.FOLDERS);
     } else if (!aggregate.calls().isEmpty()) {
       grains.put(level, Grain.GROUPS);
@@ -293,8 +296,11 @@ final class Route {
     if (Terms.hasSubquery(term) || Terms.hasCalls(term)) {
       return term;
     }
-    // An equality must stay one, to be the key of a join.
-    return term instanceof Term.Call call && call.function().equals("=")
+    // A comparison must stay one, to be the key of a join, or to skip the files that the write does.
+    if (Logic.is(term, Expr.Form.AND) || Logic.is(term, Expr.Form.OR) || Logic.is(term, Expr.Form.NOT) || Logic.is(term, Expr.Form.IN)) {
+      return term.mapArguments(Route::orNull);
+    }
+    return term instanceof Term.Call call && Equality.COMPARISONS.contains(call.function())
         ? term.mapArguments(Terms::orNull)
         : Terms.orNull(term);
   }

@@ -1,5 +1,9 @@
 package dev.lanternfish.planner.load;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import java.util.function.Function;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.type.SqlType;
@@ -38,7 +42,11 @@ final class Trial {
     PATHS,
     /** The same, for each file as if it were the only one. */
     OWN_PATH,
-    /** Those that reject a row wherever its file lies. */
+    /** The same, without any that the write may see otherwise. */
+ CERTAIN,
+ /** Those of a file's own path, as if its time had come. */
+ TIMELESS,
+ /** Those that reject a row wherever its file lies. */
     CONTENT;
 
     private boolean makes(Influence test) {
@@ -46,7 +54,9 @@ final class Trial {
         case ALL -> true;
         case PATHS -> test.isOfPath() || !test.has(Trait.CONTENT);
         case OWN_PATH -> PATHS.makes(test) && !test.has(Trait.OTHER_FILES);
-        case CONTENT -> !test.isOfPath() && !test.has(Trait.ANSWER) && test.exactLevel() == 0;
+        case CERTAIN -> OWN_PATH.makes(test) && !test.has(Trait.DRAW) && !test.has(Trait.UNPINNED);
+ case TIMELESS -> OWN_PATH.makes(test) && !test.waits() && test.exactLevel() == 0;
+ case CONTENT -> !test.isOfPath() && !test.has(Trait.ANSWER) && test.exactLevel() == 0;
       };
     }
   }
@@ -63,7 +73,7 @@ final class Trial {
     Set<Integer> tied = new HashSet<>();
     gates.forEach(gate -> tied.addAll(route.joins(gate.influence())));
     for (Condition condition : route.conditions()) {
-      Predicate<Term> made = test -> kind.makes(condition.of(test)) && canMake(condition.of(test));
+      Predicate<Term> made = test -> makes(kind, condition, condition.of(test));
       Term tests = Tests.keeping(condition.tests(), made);
       if (!tests.equals(Logic.TRUE) || Tests.in(condition.tests()).allMatch(made)) {
         (gates.contains(condition) ? conditions : others)
@@ -82,6 +92,17 @@ final class Trial {
         }
       }
     }
+  }
+
+  private boolean makes(Kind kind, Condition condition, Influence test) {
+    // What the target or a model says of a row is final, unless the row's time is still to come.
+    boolean judgesRow =
+        test.has(Trait.CONTENT)
+            && (test.has(Trait.TARGET) || test.has(Trait.ANSWER))
+            && condition.influences().noneMatch(Influence::waits);
+    // Without the tests of content that join them, two relations would make every pair.
+    boolean pairs = kind == Kind.PATHS && test.isOfPath() && !test.has(Trait.CONTENT) && route.joins(test).size() > 1;
+    return kind.makes(test) && canMake(test) && !judgesRow && !pairs;
   }
 
   /** A draw for each row cannot be made again, and is a matter of that row. */
@@ -161,21 +182,37 @@ final class Trial {
             .filter(step -> step.level() > exact)
             .sorted(Comparator.comparingInt(Route.Step::level))
             .toList();
-    Rel own = base.rel();
-    Rel partners = Rel.ONE_ROW;
+    Function<Route.Step, Set<Integer>> partners =
+        step -> Sets.filter(route.joins(step.needs()), i -> route.steps().get(i).level() > exact);
+    Rel rows = apply(steps, step -> partners.apply(step).isEmpty(), base.rel());
+    // One partner is enough, where a join would make every pair.
+    for (Set<Integer> group : connected(Lists.transform(steps, partners::apply))) {
+      Rel found = apply(steps, step -> !Collections.disjoint(partners.apply(step), group), Rel.ONE_ROW);
+      rows = new Rel.Filter(rows, new Term.Subquery(Term.Subquery.Kind.ANY, found, Logic.TRUE));
+    }
+    return new Trail.Traced(rows, base.tags());
+  }
+
+  private static Rel apply(List<Route.Step> steps, Predicate<Route.Step> wanted, Rel input) {
+    Rel rel = input;
     for (Route.Step step : steps) {
-      if (route.joins(step.needs()).stream().anyMatch(i -> route.steps().get(i).level() > exact)) {
-        partners = step.apply().apply(partners);
-      } else {
-        own = step.apply().apply(own);
+      rel = wanted.test(step) ? step.apply().apply(rel) : rel;
+    }
+    return rel;
+  }
+
+  /** Merges the sets that overlap. */
+  private static List<Set<Integer>> connected(List<Set<Integer>> sets) {
+    List<Set<Integer>> groups = new ArrayList<>();
+    for (Set<Integer> set : sets) {
+      Set<Integer> merged = new HashSet<>(set);
+      groups.stream().filter(group -> !Collections.disjoint(group, set)).forEach(merged::addAll);
+      groups.removeIf(merged::containsAll);
+      if (!merged.isEmpty()) {
+        groups.add(merged);
       }
     }
-    // One partner is enough, where a join would make every pair.
-    return new Trail.Traced(
-        partners.equals(Rel.ONE_ROW)
-            ? own
-            : new Rel.Filter(own, new Term.Subquery(Term.Subquery.Kind.ANY, partners, Logic.TRUE)),
-        base.tags());
+    return groups;
   }
 
   private Trail.Traced scan(ScanSource.Files source) {

@@ -32,7 +32,8 @@ public final class WriteLoads {
     this.scope = scope;
     for (Load load : found) {
       NewFiles files = describe(load.source(), write);
-      var admitted = new AdmittedFiles(write.query(), files, query -> run(query, files));
+      marks.add(files::settleLimits);
+ var admitted = new AdmittedFiles(files.settleLimits(write.query()), files, query -> run(query, files));
       if (admitted.needsAnswers()) {
         // The write buys them, in a job's pieces and by its deadline.
         decisions.add(() -> only(load, admitted.find()));
@@ -48,7 +49,7 @@ public final class WriteLoads {
     }
   }
 
-  /** The write, whose scans know which files it keeps out. */
+  /** The write, made to keep out just the files that stay new, and to know which those are. */
   public BoundStatement mark(BoundStatement write) {
     BoundStatement marked = write;
     for (UnaryOperator<Query> mark : marks) {

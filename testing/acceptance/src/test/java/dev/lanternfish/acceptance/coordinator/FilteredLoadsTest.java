@@ -65,6 +65,7 @@ class FilteredLoadsTest {
         "WHERE filename = (SELECT max(filename) FROM n)",
         "WHERE day IN (SELECT max(day) FROM n WHERE id > 0)",
         "WHERE day >= ALL (SELECT day FROM n)",
+"LEFT JOIN (SELECT day AS later FROM n) m ON later > day WHERE later IS NULL",
         "WHERE id IN (SELECT id FROM n WHERE day = (SELECT max(day) FROM n))",
         "WHERE false UNION SELECT id FROM (SELECT *, max(day) OVER () m FROM n) x WHERE day = m",
         "WHERE false UNION SELECT id FROM (SELECT *, rank() OVER (ORDER BY day DESC) r FROM n) x WHERE r = 1",
@@ -178,7 +179,8 @@ class FilteredLoadsTest {
         "INSERT INTO t SELECT id FROM (SELECT *, max(day) OVER () m FROM n) x WHERE day <= m AND v > 1",
         "INSERT INTO t SELECT id FROM (SELECT *, random() r, max(day) OVER () m FROM n) x WHERE day = m AND r < 2",
         "INSERT INTO t SELECT id FROM n WHERE (id, day) IN (SELECT id, max(day) FROM n GROUP BY id)",
-        "INSERT INTO t SELECT id FROM n GROUP BY id, day HAVING sum(v) > 1",
+        "INSERT INTO t SELECT id FROM (SELECT *, lag(id) OVER (ORDER BY day) r FROM n) x WHERE r IS DISTINCT FROM id",
+"INSERT INTO t SELECT id FROM n GROUP BY id, day HAVING sum(v) > 1",
         "INSERT INTO t SELECT id FROM n WHERE day < 9 AND v + random() >= 2",
         "INSERT INTO t SELECT id + 0 * estimate_count() FILTER (WHERE ai_filter(v::text, 'is it even?')) FROM n GROUP BY id HAVING max(day) < 9",
         "MERGE INTO t USING n ON t.id = n.id WHEN MATCHED AND day < 9 THEN DELETE WHEN NOT MATCHED AND v > 1 AND day < 9 THEN INSERT VALUES (n.id)",
@@ -256,5 +258,84 @@ class FilteredLoadsTest {
       assertThat(e.getSQLState()).isEqualTo("0A000");
     }
     assertThat(load("")).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          day = (SELECT ?(day) FROM n WHERE shop <> 99)                      ; min ; max
+          filename = (SELECT filename FROM n ORDER BY day ?, shop LIMIT 1)   ; ASC ; DESC
+          filename = (SELECT filename FROM n ORDER BY id ? LIMIT 1)          ; ASC ; DESC
+          filename = (SELECT filename FROM n GROUP BY 1 ORDER BY min(id) ? LIMIT 1) ; ASC ; DESC
+          """)
+  void onlyWhatIsRankedTellsWhichFileIsLater(String pick, String oldest, String newest) throws Exception {
+    arrive("shop=2/day=1/a.csv", "id\n1");
+    arrive("shop=0/day=2/a.csv", "id\n2");
+    arrive("shop=3/day=3/a.csv", "id\n3");
+    arrive("shop=1/day=4/a.csv", "id\n4");
+    assertThat(load("WHERE " + pick.replace("?", oldest))).containsExactly(1);
+    assertThat(load("WHERE " + pick.replace("?", oldest))).containsExactly(1, 2);
+    assertThat(load("WHERE " + pick.replace("?", newest))).containsExactly(1, 2, 4);
+    assertThat(load("")).containsExactly(1, 2, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ORDER BY day"})
+  void aLimitWithTiesLoadsEachFileOnce(String order) throws Exception {
+    for (int id = 0; id < 30; id++) {
+      arrive("day=%d/%d.csv".formatted(id % 2, id), "id\n" + id);
+    }
+    String some = "WHERE filename IN (SELECT filename FROM n GROUP BY day, filename %s LIMIT 10)".formatted(order);
+    assertThat(load(some)).hasSize(10);
+    assertThat(load(some)).hasSize(20);
+    assertThat(load("")).hasSize(30).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aSampleOfEachFinishedDayLeavesTheOpenOneForLater() throws Exception {
+    arriveDays(1, 2);
+    arrive("day=1/b.csv", "id\n1");
+    run("INSERT INTO t SELECT DISTINCT ON (day) id FROM n WHERE day < 2 ORDER BY day, random()");
+    assertThat(load("")).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a + b FROM (SELECT sum(v) a FROM n) x, (SELECT sum(v) b FROM n WHERE kind = 'sale') y",
+        "SELECT sum(v) + (SELECT sum(v) FROM n) FROM n WHERE kind = 'sale'",
+        "SELECT v + (SELECT count(*) FROM n b WHERE b.id = a.id AND filename LIKE '%refund%') FROM n a WHERE kind = 'sale'",
+        "SELECT a.v + count(*) FROM n a JOIN n b USING (id) WHERE a.kind = 'sale' AND b.kind = 'refund' GROUP BY a.v",
+        "SELECT a.v + b.v FROM n a JOIN n b USING (id) WHERE a.kind = 'sale' AND b.v < 10"
+      })
+  void aFileOfAnotherKindWhoseValuesAreWrittenCountsAsLoaded(String query) throws Exception {
+    arrive("kind=sale/a.csv", "id,v\n1,100");
+    arrive("kind=refund/a.csv", "id,v\n1,7");
+    run("INSERT INTO t " + query);
+    assertThat(load("")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "MERGE INTO t USING n ON t.id = -n.id WHEN MATCHED AND op = 'del' THEN DELETE WHEN MATCHED THEN UPDATE SET id = 0 WHEN NOT MATCHED AND op <> 'del' THEN INSERT VALUES (n.id)",
+        "MERGE INTO t USING n ON t.id = shop WHEN MATCHED AND t.id <> n.id THEN UPDATE SET id = n.id WHEN NOT MATCHED THEN INSERT VALUES (n.id)",
+        "INSERT INTO t SELECT id FROM n WHERE NOT EXISTS (SELECT FROM t WHERE t.id IS NOT DISTINCT FROM shop AND t.id = n.id)"
+      })
+  void aChangeThatFindsNothingToDoIsNotReplayed(String statement) throws Exception {
+    sql.run("INSERT INTO t VALUES (1)");
+    arrive("op=del/shop=1/a.csv", "id\n1");
+    run(statement);
+    assertThat(load("")).containsExactly(1);
+  }
+
+  @Test
+  void twoTablesThatAreJoinedByAFolderAreNotJoinedToEachOther() throws Exception {
+    arriveDays(1, 2);
+    sql.run("CREATE TABLE wide AS SELECT generate_series(1, 300000) AS id, 1 AS day");
+    sql.run("SET statement_timeout = '120s'");
+    assertThat(load("JOIN wide a USING (id, day) JOIN wide b USING (id, day)")).containsExactly(1);
   }
 }

@@ -339,6 +339,16 @@ class LaterLoadsTest {
     assertThat(stored("body")).isEqualTo("a");
   }
 
+  @Test
+  void aNumberedFolderMayGoBackToAnEarlierHeader() throws Exception {
+    int id = 0;
+    for (String content : List.of("id,body~1,a", "id,due~2,2026-01-02", "id,body~3,c")) {
+      arrive("b1" + ++id + "/a", content);
+      sql.run("INSERT INTO t SELECT * FROM " + call("csv", "b1" + id, ""));
+    }
+    assertThat(stored("body")).isEqualTo("a c");
+  }
+
   private void loadFolders(String... folders) throws SQLException {
     for (String folder : folders) {
       sql.run("INSERT INTO t SELECT * FROM " + call("json", folder, ""));

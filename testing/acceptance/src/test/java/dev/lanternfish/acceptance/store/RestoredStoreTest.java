@@ -61,7 +61,8 @@ class RestoredStoreTest {
           "shuffled",
           "small",
           "(SELECT id FROM archive ORDER BY random() LIMIT %d) t".formatted(ROWS));
-      stopHalfway(before, "sampled", "small", "archive TABLESAMPLE BERNOULLI (2)");
+      stopHalfway(before, "picked", "small", "archive WHERE id IN (SELECT id FROM archive TABLESAMPLE BERNOULLI (2))");
+ stopHalfway(before, "sampled", "small", "archive TABLESAMPLE BERNOULLI (2)");
       stopHalfway(before, "scanned", "voter", "tickets");
       stopHalfway(before, "grouped", "voter", "(SELECT id FROM tickets GROUP BY id) t");
     }
@@ -184,6 +185,27 @@ class RestoredStoreTest {
   
   void aJobSamplesItsRowsAsBefore() throws SQLException {
     assertResumedJobFindsItsAnswers("sampled");
+  }
+
+  @Test
+  @KnownBug("Z3503")
+  void aJobSamplesTheRowsOfASubqueryAsBefore() throws SQLException {
+    assertResumedJobFindsItsAnswers("picked");
+  }
+
+  @Test
+  void aJobsDrawsAreStillIndependent() throws SQLException {
+    sql.run(
+        """
+        SUBMIT JOB drawn AS CREATE TABLE drawn AS
+        SELECT random() AS a, random() AS b, CASE WHEN id < 0 THEN ai_summarize(id::text) END AS never
+        FROM (SELECT id FROM archive ORDER BY random() LIMIT 1000) t, generate_series(1, 10) WHERE random() < 0.5
+        """);
+    sql.run("WAIT FOR JOB drawn");
+
+    assertThat(sql.number("SELECT count(*) FROM drawn")).isBetween(4_600.0, 5_400.0);
+    assertThat(sql.number("SELECT count(*) - count(DISTINCT a) FROM drawn")).isZero();
+    assertThat(sql.number("SELECT avg(a * b) FROM drawn")).isBetween(0.22, 0.28);
   }
 
   /** Another draw shares about one row with the first. */
