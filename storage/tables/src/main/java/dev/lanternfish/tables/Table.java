@@ -171,7 +171,9 @@ public final class Table {
   /** Those of a write's files that are too many for their partitions. */
   public List<String> scatteredFiles(List<WrittenFile> written) {
     List<DataFile> described =
-        written.stream().map(file -> TableEditor.dataFile(metadata, file).copyWithoutStats()).toList();
+        written.stream()
+            .map(file -> TableEditor.dataFile(metadata, file).copyWithoutStats())
+            .toList();
     return SmallFiles.scattered(metadata.spec(), described).stream()
         .map(DataFile::location)
         .toList();

@@ -1,8 +1,5 @@
 package dev.lanternfish.tables;
 
-import java.util.stream.LongStream;
-import org.jspecify.annotations.Nullable;
-
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
 import static dev.lanternfish.tables.Warehouse.scanAll;
@@ -10,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
@@ -32,8 +28,9 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.Test;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -44,13 +41,12 @@ class SmallHeapTest {
     LONG_VECTORS,
     MANY_INDEX_BUILDS,
     MANY_FILES,
-    MANY_WRITTEN_FILES, MANY_PARTITIONS,
+    MANY_WRITTEN_FILES,
+    MANY_PARTITIONS,
     MANY_EQUALITY_DELETES,
     LONG_HISTORY,
     LARGE_FILE
   }
-
-  
 
   @ParameterizedTest
   @EnumSource
@@ -94,7 +90,7 @@ class SmallHeapTest {
       }
       case MANY_FILES -> listManyFiles(warehouse);
       case MANY_PARTITIONS -> writeManyPartitions(warehouse);
- case MANY_WRITTEN_FILES -> appendManyFiles(warehouse);
+      case MANY_WRITTEN_FILES -> appendManyFiles(warehouse);
       case MANY_EQUALITY_DELETES -> applyManyDeletes(warehouse);
       case LONG_HISTORY -> loadLongHistories(warehouse);
       case LARGE_FILE -> readLargeFile(store);
@@ -151,7 +147,9 @@ class SmallHeapTest {
   private static void writeManyPartitions(Warehouse warehouse) {
     Table table = createWideTable(warehouse, "c0");
     List<List<@Nullable Object>> rows =
-        LongStream.range(0, 2_500).mapToObj(i -> Collections.<@Nullable Object>nCopies(60, i)).toList();
+        LongStream.range(0, 2_500)
+            .mapToObj(i -> Collections.<@Nullable Object>nCopies(60, i))
+            .toList();
 
     assertThat(warehouse.write(table.writeTarget(), rows)).hasSize(2_500);
   }
@@ -177,7 +175,9 @@ class SmallHeapTest {
         .containsEntry("total-data-files", "10000");
     List<String> all = table.scatteredFiles(written);
     Warehouse.assertFails(
-        () -> warehouse.commit(transaction -> transaction.replace(Warehouse.T, all, List.of())), SqlState.OUT_OF_MEMORY, "out of memory");
+        () -> warehouse.commit(transaction -> transaction.replace(Warehouse.T, all, List.of())),
+        SqlState.OUT_OF_MEMORY,
+        "out of memory");
   }
 
   private static void applyManyDeletes(Warehouse warehouse) {

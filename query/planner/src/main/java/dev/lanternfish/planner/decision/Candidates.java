@@ -1,8 +1,6 @@
 package dev.lanternfish.planner.decision;
 
 import com.google.common.collect.Maps;
-import java.util.stream.Stream;
-
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -19,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * The rows that a write may act on. They are its own, and those that only chance, a proxy or its
@@ -89,7 +88,8 @@ final class Candidates {
    */
   boolean repeat(List<Term> terms, List<Term> outputs) {
     return terms.stream().noneMatch(this::isDrawn)
-        && termsInUse(Stream.of(terms, outputs, leftOut).flatMap(List::stream).toList()).stream().noneMatch(this::isDrawn)
+        && termsInUse(Stream.of(terms, outputs, leftOut).flatMap(List::stream).toList()).stream()
+            .noneMatch(this::isDrawn)
         && SharedQueries.of(rel).stream()
             .noneMatch(shared -> Rels.anyTerm(shared.rel(), this::isDrawn));
   }

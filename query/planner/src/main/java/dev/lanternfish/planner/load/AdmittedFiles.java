@@ -3,7 +3,6 @@ package dev.lanternfish.planner.load;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -14,7 +13,6 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.load.Influence.Trait;
@@ -62,7 +60,9 @@ public final class AdmittedFiles {
   public Set<String> find() {
     Set<String> admitted = admittedAmong(all);
     Set<String> usedUp = Sets.union(admitted, supersededBy(admitted)).immutableCopy();
-    if (usedUp.size() < all.size() && (outcome.has(Trait.DRAW) || outcome.has(Trait.UNPINNED)) && !usedUp.containsAll(passingAny(Trial.Kind.CERTAIN))) {
+    if (usedUp.size() < all.size()
+        && (outcome.has(Trait.DRAW) || outcome.has(Trait.UNPINNED))
+        && !usedUp.containsAll(passingAny(Trial.Kind.CERTAIN))) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "only_new cannot leave out files by a condition that uses a volatile function, an answer that is not stored, a system table or a table of PostgreSQL; store its values in a table first");
@@ -86,7 +86,8 @@ public final class AdmittedFiles {
     for (Route route : readings.adding()) {
       admitted.addAll(
           Sets.difference(
-              passing(new Trial(route, files, Trial.Kind.PATHS), some), passingAny(Trial.Kind.TIMELESS)));
+              passing(new Trial(route, files, Trial.Kind.PATHS), some),
+              passingAny(Trial.Kind.TIMELESS)));
     }
     return admitted;
   }
@@ -100,7 +101,7 @@ public final class AdmittedFiles {
   }
 
   private Set<String> passingAny(Trial.Kind kind) {
- return readings.giving().stream()
+    return readings.giving().stream()
         .flatMap(route -> passing(new Trial(route, files, kind), all).stream())
         .collect(toSet());
   }
@@ -119,14 +120,17 @@ public final class AdmittedFiles {
     }
     Influence compared = comparisons.stream().reduce(Influence.NONE, Influence::and);
     boolean picksFiles = !compared.has(Trait.CONTENT) && compared.exactLevel() == 0;
- if (compared.ranks().isEmpty()) {
+    if (compared.ranks().isEmpty()) {
       // No path tells their order. A subquery that picks whole files, least first, goes forwards.
-      
-      return picksFiles && !compared.has(Trait.GREATEST) ? Set.of() : passingAny(Trial.Kind.OWN_PATH);
+
+      return picksFiles && !compared.has(Trait.GREATEST)
+          ? Set.of()
+          : passingAny(Trial.Kind.OWN_PATH);
     }
     Comparator<String> age = order(compared.ranks());
     String first = Collections.min(next, age.thenComparing(Comparator.naturalOrder()));
-    Set<String> later = Sets.filter(admitted, tag -> age.compare(tag, first) >= (picksFiles ? 1 : 0));
+    Set<String> later =
+        Sets.filter(admitted, tag -> age.compare(tag, first) >= (picksFiles ? 1 : 0));
     if (later.isEmpty() || admittedAmong(Sets.union(left, later).immutableCopy()).contains(first)) {
       // It waits only for earlier files: the loads work through a backlog.
       return Set.of();

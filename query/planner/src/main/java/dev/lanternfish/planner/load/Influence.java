@@ -1,8 +1,7 @@
 package dev.lanternfish.planner.load;
 
-import dev.lanternfish.expr.type.Category;
-
 import com.google.common.collect.Sets;
+import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.plan.logical.Term;
 import java.util.Set;
 
@@ -15,7 +14,8 @@ import java.util.Set;
  * @param steps the steps of the route that it needs, by number
  * @param exactLevel up to which level the route must run as written, for the value to be right
  */
-record Influence(Set<Trait> traits, Set<Term> keys, Set<Term> ranks, Set<Integer> steps, int exactLevel) {
+record Influence(
+    Set<Trait> traits, Set<Term> keys, Set<Term> ranks, Set<Integer> steps, int exactLevel) {
   enum Trait {
     /** The route's rows, if only their number. */
     OWN_ROWS,
@@ -71,7 +71,7 @@ record Influence(Set<Trait> traits, Set<Term> keys, Set<Term> ranks, Set<Integer
         Sets.union(traits, other.traits).immutableCopy(),
         Sets.union(keys, other.keys).immutableCopy(),
         Sets.union(ranks, other.ranks).immutableCopy(),
- Sets.union(steps, other.steps).immutableCopy(),
+        Sets.union(steps, other.steps).immutableCopy(),
         Math.max(exactLevel, other.exactLevel));
   }
 
@@ -85,7 +85,9 @@ record Influence(Set<Trait> traits, Set<Term> keys, Set<Term> ranks, Set<Integer
   }
 
   Influence withoutPath() {
-    return without(Trait.PATH, Trait.OWN_PATH, Trait.STORED_PATH).withKeys(Set.of()).withRanks(Set.of());
+    return without(Trait.PATH, Trait.OWN_PATH, Trait.STORED_PATH)
+        .withKeys(Set.of())
+        .withRanks(Set.of());
   }
 
   Influence withKeys(Set<Term> others) {
@@ -107,6 +109,10 @@ record Influence(Set<Trait> traits, Set<Term> keys, Set<Term> ranks, Set<Integer
   /** Only what it takes to compute the value. */
   Influence needs() {
     return new Influence(
-        has(Trait.OUTER_ROW) ? Set.of(Trait.OUTER_ROW) : Set.of(), Set.of(), Set.of(), steps, exactLevel);
+        has(Trait.OUTER_ROW) ? Set.of(Trait.OUTER_ROW) : Set.of(),
+        Set.of(),
+        Set.of(),
+        steps,
+        exactLevel);
   }
 }

@@ -3,10 +3,6 @@ package dev.lanternfish.planner.load;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.TreeMap;
-
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.expr.Expr;
@@ -25,12 +21,15 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.load.Influence.Trait;
 import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link Influence} of terms and relations from that of their variables. */
@@ -110,7 +109,11 @@ final class Influences {
     if (call.function().matches("[<>]=?") && all.has(Trait.PATH)) {
       all = all.with(Trait.ORDER);
       if (all.ranks().isEmpty() && parts.stream().allMatch(part -> part.has(Trait.PATH))) {
-        all = all.and(ranking(Collections.min(parts, Comparator.comparingInt(part -> part.keys().size())), false));
+        all =
+            all.and(
+                ranking(
+                    Collections.min(parts, Comparator.comparingInt(part -> part.keys().size())),
+                    false));
       }
     }
     if (Equality.COMPARISONS.contains(call.function())
@@ -196,7 +199,7 @@ final class Influences {
         return of(Rels.terms(sort)).and(ranking(sort.orderBy()));
       }
       default -> {
- Influence all = of(Rels.terms(node));
+        Influence all = of(Rels.terms(node));
         Rels.defined(node).forEach(variable -> set(variable, all));
         return all;
       }
@@ -252,7 +255,12 @@ final class Influences {
     for (Rel.WindowValue call : window.calls()) {
       set(
           call.variable(),
-          ofGroup(window.partitionBy(), call.function(), call.arguments(), call.filter(), window.orderBy()));
+          ofGroup(
+              window.partitionBy(),
+              call.function(),
+              call.arguments(),
+              call.filter(),
+              window.orderBy()));
       if (call.function().equals("row_number") && of(window.partitionBy()).has(Trait.OWN_ROWS)) {
         copyNumbers.add(call.variable());
       }
@@ -263,7 +271,12 @@ final class Influences {
     for (Rel.AggregateValue call : aggregate.calls()) {
       set(
           call.variable(),
-          ofGroup(aggregate.keyValues(), call.function(), call.arguments(), call.filter(), call.orderBy()));
+          ofGroup(
+              aggregate.keyValues(),
+              call.function(),
+              call.arguments(),
+              call.filter(),
+              call.orderBy()));
       if (call.function().equals(EstimateCall.AGGREGATE)) {
         add(List.of(call.variable()), Influence.of(Trait.DRAW));
       }
@@ -272,7 +285,11 @@ final class Influences {
 
   /** A path that only divides a group further, or breaks its ties, does not decide its value. */
   private Influence ofGroup(
-      List<Term> keys, String function, List<Term> arguments, @Nullable Term filter, List<Ordering> order) {
+      List<Term> keys,
+      String function,
+      List<Term> arguments,
+      @Nullable Term filter,
+      List<Ordering> order) {
     Influence value = of(arguments).and(filter == null ? Influence.NONE : of(filter));
     boolean breaksTies = value.has(Trait.CONTENT);
     if (function.matches("min|max")) {

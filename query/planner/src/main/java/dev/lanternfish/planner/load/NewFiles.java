@@ -1,12 +1,10 @@
 package dev.lanternfish.planner.load;
 
-import dev.lanternfish.plan.logical.Ordering;
-import java.util.stream.Stream;
-
 import static java.util.stream.Collectors.toSet;
 
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -18,6 +16,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,22 +85,28 @@ public record NewFiles(
         SharedQueries.relations(asRelation(statement)).stream()
             .anyMatch(rel -> Rels.allNodes(rel).stream().anyMatch(this::areLimitedBy));
     return hasAny
-        ? rewrite(statement, node -> areLimitedBy(node) ? Rels.mapInputs(node, this::byPaths) : node)
+        ? rewrite(
+            statement, node -> areLimitedBy(node) ? Rels.mapInputs(node, this::byPaths) : node)
         : statement;
   }
 
   private boolean areLimitedBy(Rel node) {
-    return node instanceof Rel.Limit && SharedQueries.nodes(node).stream().anyMatch(this::areReadBy);
+    return node instanceof Rel.Limit
+        && SharedQueries.nodes(node).stream().anyMatch(this::areReadBy);
   }
 
   private Rel byPaths(Rel rows) {
     var influences = new Influences(this);
     var _ = influences.ofRows(rows);
     List<Ordering> paths =
-        Rels.variables(rows).stream().filter(influences::isGivenByPath).map(Ordering::ascending).toList();
+        Rels.variables(rows).stream()
+            .filter(influences::isGivenByPath)
+            .map(Ordering::ascending)
+            .toList();
     return paths.isEmpty()
         ? rows
-        : new Rel.Sort(rows, Stream.concat(Rels.order(rows).stream(), paths.stream()).distinct().toList());
+        : new Rel.Sort(
+            rows, Stream.concat(Rels.order(rows).stream(), paths.stream()).distinct().toList());
   }
 
   private static Query rewrite(Query query, UnaryOperator<Rel> rule) {

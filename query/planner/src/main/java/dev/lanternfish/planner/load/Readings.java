@@ -1,7 +1,5 @@
 package dev.lanternfish.planner.load;
 
-import java.util.Collection;
-
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -12,10 +10,8 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
-import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.load.Influence.Trait;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -40,7 +36,7 @@ final class Readings {
 
   private final List<Route> giving = new ArrayList<>();
   private final List<Route> adding = new ArrayList<>();
- private final List<Route> consulted = new ArrayList<>();
+  private final List<Route> consulted = new ArrayList<>();
 
   Readings(Query statement, NewFiles files) {
     this.files = files;
@@ -57,8 +53,14 @@ final class Readings {
     inSubqueries.forEach(
         (subquery, trails) -> {
           for (Route route : routes(trails)) {
-            boolean isWritten = values.contains(subquery) && reaches(route, List.of(subquery.value()));
- boolean serves = main.stream().anyMatch(other -> other.grainBelow(other.trail().top()) != Route.Grain.TOTAL && isHeldBackBy(route, other));
+            boolean isWritten =
+                values.contains(subquery) && reaches(route, List.of(subquery.value()));
+            boolean serves =
+                main.stream()
+                    .anyMatch(
+                        other ->
+                            other.grainBelow(other.trail().top()) != Route.Grain.TOTAL
+                                && isHeldBackBy(route, other));
             (!isWritten ? consulted : serves ? adding : giving).add(route);
           }
         });
@@ -69,9 +71,9 @@ final class Readings {
     return giving.isEmpty() ? consulted : giving;
   }
 
-  
-
-  /** Those that add values to the rows of the giving ones, also from files whose time is to come. */
+  /**
+   * Those that add values to the rows of the giving ones, also from files whose time is to come.
+   */
   List<Route> adding() {
     return adding;
   }
@@ -191,9 +193,9 @@ final class Readings {
           && isAllFromFiles(reader.query().rel());
     }
     if (Rels.hasExactlyOneRow(rel)) {
- return false;
- }
- if (inputs.size() < 2) {
+      return false;
+    }
+    if (inputs.size() < 2) {
       return files.areReadBy(rel) || inputs.stream().anyMatch(this::isAllFromFiles);
     }
     List<Rel> kept =

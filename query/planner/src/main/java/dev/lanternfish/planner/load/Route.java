@@ -1,6 +1,5 @@
 package dev.lanternfish.planner.load;
 
-import dev.lanternfish.planner.algebra.Equality;
 import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
@@ -16,6 +15,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
@@ -59,7 +59,8 @@ final class Route {
 
   /** How far the rows are still told apart. */
   enum Grain {
-    TOTAL, FOLDERS,
+    TOTAL,
+    FOLDERS,
     GROUPS,
     ROWS
   }
@@ -242,8 +243,8 @@ final class Route {
     define(aggregate.keys());
     choices.clear();
     if (aggregate.keys().isEmpty()) {
- grains.put(level, Grain.TOTAL);
- } else if (!influences.of(aggregate.keyValues()).has(Trait.CONTENT)) {
+      grains.put(level, Grain.TOTAL);
+    } else if (!influences.of(aggregate.keyValues()).has(Trait.CONTENT)) {
       grains.put(level, Grain.FOLDERS);
     } else if (!aggregate.calls().isEmpty()) {
       grains.put(level, Grain.GROUPS);
@@ -296,8 +297,12 @@ final class Route {
     if (Terms.hasSubquery(term) || Terms.hasCalls(term)) {
       return term;
     }
-    // A comparison must stay one, to be the key of a join, or to skip the files that the write does.
-    if (Logic.is(term, Expr.Form.AND) || Logic.is(term, Expr.Form.OR) || Logic.is(term, Expr.Form.NOT) || Logic.is(term, Expr.Form.IN)) {
+    // A comparison must stay one, to be the key of a join, or to skip the files that the write
+    // does.
+    if (Logic.is(term, Expr.Form.AND)
+        || Logic.is(term, Expr.Form.OR)
+        || Logic.is(term, Expr.Form.NOT)
+        || Logic.is(term, Expr.Form.IN)) {
       return term.mapArguments(Route::orNull);
     }
     return term instanceof Term.Call call && Equality.COMPARISONS.contains(call.function())

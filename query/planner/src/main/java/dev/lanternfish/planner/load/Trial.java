@@ -1,11 +1,9 @@
 package dev.lanternfish.planner.load;
 
-import com.google.common.collect.Lists;
-import com.google.common.collect.Sets;
-import java.util.function.Function;
-
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
@@ -26,6 +24,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -43,10 +42,10 @@ final class Trial {
     /** The same, for each file as if it were the only one. */
     OWN_PATH,
     /** The same, without any that the write may see otherwise. */
- CERTAIN,
- /** Those of a file's own path, as if its time had come. */
- TIMELESS,
- /** Those that reject a row wherever its file lies. */
+    CERTAIN,
+    /** Those of a file's own path, as if its time had come. */
+    TIMELESS,
+    /** Those that reject a row wherever its file lies. */
     CONTENT;
 
     private boolean makes(Influence test) {
@@ -55,8 +54,8 @@ final class Trial {
         case PATHS -> test.isOfPath() || !test.has(Trait.CONTENT);
         case OWN_PATH -> PATHS.makes(test) && !test.has(Trait.OTHER_FILES);
         case CERTAIN -> OWN_PATH.makes(test) && !test.has(Trait.DRAW) && !test.has(Trait.UNPINNED);
- case TIMELESS -> OWN_PATH.makes(test) && !test.waits() && test.exactLevel() == 0;
- case CONTENT -> !test.isOfPath() && !test.has(Trait.ANSWER) && test.exactLevel() == 0;
+        case TIMELESS -> OWN_PATH.makes(test) && !test.waits() && test.exactLevel() == 0;
+        case CONTENT -> !test.isOfPath() && !test.has(Trait.ANSWER) && test.exactLevel() == 0;
       };
     }
   }
@@ -101,7 +100,11 @@ final class Trial {
             && (test.has(Trait.TARGET) || test.has(Trait.ANSWER))
             && condition.influences().noneMatch(Influence::waits);
     // Without the tests of content that join them, two relations would make every pair.
-    boolean pairs = kind == Kind.PATHS && test.isOfPath() && !test.has(Trait.CONTENT) && route.joins(test).size() > 1;
+    boolean pairs =
+        kind == Kind.PATHS
+            && test.isOfPath()
+            && !test.has(Trait.CONTENT)
+            && route.joins(test).size() > 1;
     return kind.makes(test) && canMake(test) && !judgesRow && !pairs;
   }
 
@@ -187,7 +190,8 @@ final class Trial {
     Rel rows = apply(steps, step -> partners.apply(step).isEmpty(), base.rel());
     // One partner is enough, where a join would make every pair.
     for (Set<Integer> group : connected(Lists.transform(steps, partners::apply))) {
-      Rel found = apply(steps, step -> !Collections.disjoint(partners.apply(step), group), Rel.ONE_ROW);
+      Rel found =
+          apply(steps, step -> !Collections.disjoint(partners.apply(step), group), Rel.ONE_ROW);
       rows = new Rel.Filter(rows, new Term.Subquery(Term.Subquery.Kind.ANY, found, Logic.TRUE));
     }
     return new Trail.Traced(rows, base.tags());

@@ -20,7 +20,6 @@ import java.util.function.UnaryOperator;
 public final class SeedDraws {
   private static final Term RANDOM = new Term.Call("random", List.of(), SqlType.DOUBLE);
 
-  
   private long salt;
 
   private SeedDraws(long seed) {
@@ -36,7 +35,9 @@ public final class SeedDraws {
       return query;
     }
     var draws = new SeedDraws(seed);
-    Rel rel = SharedQueries.everywhere(query.rel(), each -> Rels.free(each).isEmpty() ? draws.seed(each) : each);
+    Rel rel =
+        SharedQueries.everywhere(
+            query.rel(), each -> Rels.free(each).isEmpty() ? draws.seed(each) : each);
     return draws.salt == seed ? query : new Query(rel, query.outputs());
   }
 
@@ -53,7 +54,8 @@ public final class SeedDraws {
 
   private Rel byOrigin(Rel.Unary node) {
     if (Rels.terms(node).stream().noneMatch(term -> Terms.anyPart(term, RANDOM::equals))
-        || !(RowOrigins.acrossRuns().of(node.input()).orElse(null) instanceof RowOrigins.Traced rows)) {
+        || !(RowOrigins.acrossRuns().of(node.input()).orElse(null)
+            instanceof RowOrigins.Traced rows)) {
       return node;
     }
     UnaryOperator<Term> draw =

@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import java.util.concurrent.ThreadLocalRandom;
-
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -46,6 +44,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -73,7 +72,7 @@ public record JobDefinition(
     @Nullable Moves moves,
     @Nullable Duration deadline,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean predatesFolderColumns,
- @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long seed) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long seed) {
   public static final Keyspace<JobDefinition> KEYSPACE =
       Keyspace.of("job-definition", JobDefinition.class);
 
@@ -105,7 +104,8 @@ public record JobDefinition(
         ResolvedNames.along(session.names().searchPath()),
         null,
         Deadline.parse(submit.deadline()),
-false, null);
+        false,
+        null);
   }
 
   /** A write, or a COPY TO. */
@@ -134,7 +134,8 @@ false, null);
         meanings,
         null,
         deadline,
-predatesFolderColumns, ThreadLocalRandom.current().nextLong(SEEDS));
+        predatesFolderColumns,
+        ThreadLocalRandom.current().nextLong(SEEDS));
   }
 
   /** What a materialized view stores must all be of one snapshot, with the names that it has. */
@@ -181,7 +182,8 @@ predatesFolderColumns, ThreadLocalRandom.current().nextLong(SEEDS));
         meanings,
         moves,
         deadline,
-predatesFolderColumns, seed);
+        predatesFolderColumns,
+        seed);
   }
 
   private JobDefinition with(Moves later) {
@@ -196,7 +198,8 @@ predatesFolderColumns, seed);
         meanings,
         later,
         deadline,
-predatesFolderColumns, seed);
+        predatesFolderColumns,
+        seed);
   }
 
   private static Instant read(InstantSource clock) {
@@ -236,7 +239,8 @@ predatesFolderColumns, seed);
         found,
         moves,
         deadline,
-predatesFolderColumns, seed);
+        predatesFolderColumns,
+        seed);
   }
 
   /**
@@ -323,7 +327,8 @@ predatesFolderColumns, seed);
         meanings,
         moves,
         deadline,
-predatesFolderColumns, seed);
+        predatesFolderColumns,
+        seed);
   }
 
   JobDefinition withPolicyAndBudgetsOf(Settings resuming) {
@@ -339,6 +344,7 @@ predatesFolderColumns, seed);
         meanings,
         moves,
         deadline,
-predatesFolderColumns, seed);
+        predatesFolderColumns,
+        seed);
   }
 }

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.planner.rewrite.SeedDraws;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.CatalogEntry;
@@ -15,6 +14,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.rewrite.RemoteBounds;
+import dev.lanternfish.planner.rewrite.SeedDraws;
 import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.bind.Binder;

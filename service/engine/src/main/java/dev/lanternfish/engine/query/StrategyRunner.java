@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import static com.google.common.base.Verify.verify;
-
 import dev.lanternfish.core.Heap;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -44,7 +42,8 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
     }
   }
 
-  private List<Page> collect(PlannedQuery plan, Map<String, Iterator<Page>> inputs, Heap.Claim claim) {
+  private List<Page> collect(
+      PlannedQuery plan, Map<String, Iterator<Page>> inputs, Heap.Claim claim) {
     Strategies strategies = strategies(plan, scope::remark);
     List<Page> pages = new ArrayList<>();
     // A write gives a row for each of its files, of which there may be too many.

@@ -33,7 +33,8 @@ public final class WriteLoads {
     for (Load load : found) {
       NewFiles files = describe(load.source(), write);
       marks.add(files::settleLimits);
- var admitted = new AdmittedFiles(files.settleLimits(write.query()), files, query -> run(query, files));
+      var admitted =
+          new AdmittedFiles(files.settleLimits(write.query()), files, query -> run(query, files));
       if (admitted.needsAnswers()) {
         // The write buys them, in a job's pieces and by its deadline.
         decisions.add(() -> only(load, admitted.find()));

@@ -292,7 +292,8 @@ class JobsAcrossChangesTest {
         null,
         null,
         null,
-        false, null);
+        false,
+        null);
   }
 
   private void handOnAJobThatReads(String source) throws InterruptedException {

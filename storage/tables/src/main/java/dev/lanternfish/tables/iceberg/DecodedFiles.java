@@ -23,7 +23,7 @@ public final class DecodedFiles {
   }
 
   /** Lists files that are decoded as they are reached. Fails with 53200 before the heap is full. */
-  public static <F> List<F> list(TableMetadata table, Stream<F> files) {
+  public static <F> List<F> list(TableMetadata table, Stream<? extends F> files) {
     List<F> all = new ArrayList<>();
     int step = atOnce(table);
     files.forEachOrdered(

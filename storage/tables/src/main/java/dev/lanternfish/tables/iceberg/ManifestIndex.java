@@ -1,6 +1,7 @@
 package dev.lanternfish.tables.iceberg;
 
 import static dev.lanternfish.tables.iceberg.DecodedFiles.COLUMN_BYTES;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.HashMultiset;
@@ -43,7 +44,6 @@ import org.apache.iceberg.types.Types;
  * them unread.
  */
 public final class ManifestIndex {
-  
 
   private static final int DELETE_FILE_COLUMNS = 4;
   private static final long CACHED_COLUMNS = Runtime.getRuntime().maxMemory() / 12 / COLUMN_BYTES;

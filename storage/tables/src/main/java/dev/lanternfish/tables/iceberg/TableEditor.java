@@ -54,7 +54,6 @@ import org.roaringbitmap.RoaringBitmap;
  * location; nobody sees it until the catalog points there.
  */
 public final class TableEditor {
-  
 
   public static final String PARTITIONING = "partitioning";
   private static final Map<String, String> PROPERTIES =
@@ -155,10 +154,14 @@ public final class TableEditor {
   }
 
   /** Iceberg holds all the new files of a version, so very many are added over several. */
-  private String changeInSteps(TableMetadata table, List<ContentFile<?>> removed, List<DeleteFile> marks, List<WrittenFile> written) {
+  private String changeInSteps(
+      TableMetadata table,
+      List<ContentFile<?>> removed,
+      List<DeleteFile> marks,
+      List<WrittenFile> written) {
     List<List<WrittenFile>> steps = Lists.partition(written, DecodedFiles.atOnce(table));
     List<ContentFile<?>> first = new ArrayList<>(marks);
-    first.addAll(DecodedFiles.of(table, Iterables.getFirst(steps, List.of())));
+    first.addAll(DecodedFiles.of(table, steps.isEmpty() ? List.of() : steps.getFirst()));
     String version = change(table, removed, first);
     for (List<WrittenFile> step : Iterables.skip(steps, 1)) {
       version = change(files.table(version), List.of(), DecodedFiles.of(table, step));

@@ -1,6 +1,6 @@
 package dev.lanternfish.tables.iceberg;
 
-import com.google.common.collect.Lists;
+import com.google.common.collect.Streams;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.StoreException;
 import java.io.IOException;
@@ -29,7 +29,7 @@ public record TableFiles(MetadataFiles files, TableMetadata table) {
         manifest.content() == ManifestContent.DATA
             ? ManifestFiles.read(manifest, files, table.specsById())
             : ManifestFiles.readDeleteManifest(manifest, files, table.specsById())) {
-      return Lists.newArrayList(reader);
+      return DecodedFiles.list(table, Streams.stream(reader.iterator()));
     } catch (IOException | RuntimeException e) {
       throw failure(manifest.path(), e);
     }

@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.iceberg;
 
-import dev.lanternfish.core.Heap;
-
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -9,6 +7,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.core.Heap;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
@@ -193,13 +192,13 @@ public final class TableSink implements PageSink {
     flush();
     unclaimed.clear();
     descriptions.close();
- return List.copyOf(written);
+    return List.copyOf(written);
   }
 
   @Override
   public void close() {
     descriptions.close();
- open.values().forEach(OpenFile::discard);
+    open.values().forEach(OpenFile::discard);
     open.clear();
     try {
       unclaimed.forEach(file -> file.store().delete(file.key()));

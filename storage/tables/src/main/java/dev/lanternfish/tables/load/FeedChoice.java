@@ -98,11 +98,11 @@ record FeedChoice(Feed earlier, String name) {
               && common.stream().allMatch(name -> names.indexOf(name) == known.indexOf(name));
       boolean isOtherSource = seemsRenamed && !haveOwnPlaces(names, known, filled);
       if (!isOtherSource && common.size() > most) {
-        // Its header need not fit the last one, if the target or the feed has a place for each name.
- boolean belongs = seemsRenamed || known.containsAll(names);
- closest = belongs && files.format() == ScanSource.Format.CSV
-                ? feed.withHeader(List.of())
-                : feed;
+        // Its header need not fit the last one, if the target or the feed has a place for each
+        // name.
+        boolean belongs = seemsRenamed || known.containsAll(names);
+        closest =
+            belongs && files.format() == ScanSource.Format.CSV ? feed.withHeader(List.of()) : feed;
         most = common.size();
       }
     }

@@ -1,8 +1,5 @@
 package dev.lanternfish.tables.outside;
 
-
-
-import dev.lanternfish.tables.iceberg.DecodedFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.collect.Lists;
@@ -14,6 +11,7 @@ import dev.lanternfish.tables.commit.CommitAttempt;
 import dev.lanternfish.tables.commit.OutsideCommit;
 import dev.lanternfish.tables.commit.OutsideWrite;
 import dev.lanternfish.tables.commit.OutsideWrite.Outcome;
+import dev.lanternfish.tables.iceberg.DecodedFiles;
 import dev.lanternfish.tables.iceberg.MemoryOperations;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableEditor;

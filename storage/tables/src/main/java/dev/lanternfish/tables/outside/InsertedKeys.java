@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.outside;
 
-import dev.lanternfish.tables.iceberg.DecodedFiles;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Collections2;
@@ -12,9 +11,9 @@ import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.tables.commit.Absence;
+import dev.lanternfish.tables.iceberg.DecodedFiles;
 import dev.lanternfish.tables.iceberg.KeyHashes;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
-import dev.lanternfish.tables.iceberg.TableEditor;
 import dev.lanternfish.tables.schema.IcebergTypes;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.PageSource;

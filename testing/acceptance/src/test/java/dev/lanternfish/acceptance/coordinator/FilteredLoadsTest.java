@@ -65,7 +65,7 @@ class FilteredLoadsTest {
         "WHERE filename = (SELECT max(filename) FROM n)",
         "WHERE day IN (SELECT max(day) FROM n WHERE id > 0)",
         "WHERE day >= ALL (SELECT day FROM n)",
-"LEFT JOIN (SELECT day AS later FROM n) m ON later > day WHERE later IS NULL",
+        "LEFT JOIN (SELECT day AS later FROM n) m ON later > day WHERE later IS NULL",
         "WHERE id IN (SELECT id FROM n WHERE day = (SELECT max(day) FROM n))",
         "WHERE false UNION SELECT id FROM (SELECT *, max(day) OVER () m FROM n) x WHERE day = m",
         "WHERE false UNION SELECT id FROM (SELECT *, rank() OVER (ORDER BY day DESC) r FROM n) x WHERE r = 1",
@@ -180,7 +180,7 @@ class FilteredLoadsTest {
         "INSERT INTO t SELECT id FROM (SELECT *, random() r, max(day) OVER () m FROM n) x WHERE day = m AND r < 2",
         "INSERT INTO t SELECT id FROM n WHERE (id, day) IN (SELECT id, max(day) FROM n GROUP BY id)",
         "INSERT INTO t SELECT id FROM (SELECT *, lag(id) OVER (ORDER BY day) r FROM n) x WHERE r IS DISTINCT FROM id",
-"INSERT INTO t SELECT id FROM n GROUP BY id, day HAVING sum(v) > 1",
+        "INSERT INTO t SELECT id FROM n GROUP BY id, day HAVING sum(v) > 1",
         "INSERT INTO t SELECT id FROM n WHERE day < 9 AND v + random() >= 2",
         "INSERT INTO t SELECT id + 0 * estimate_count() FILTER (WHERE ai_filter(v::text, 'is it even?')) FROM n GROUP BY id HAVING max(day) < 9",
         "MERGE INTO t USING n ON t.id = n.id WHEN MATCHED AND day < 9 THEN DELETE WHEN NOT MATCHED AND v > 1 AND day < 9 THEN INSERT VALUES (n.id)",
@@ -270,7 +270,8 @@ class FilteredLoadsTest {
           filename = (SELECT filename FROM n ORDER BY id ? LIMIT 1)          ; ASC ; DESC
           filename = (SELECT filename FROM n GROUP BY 1 ORDER BY min(id) ? LIMIT 1) ; ASC ; DESC
           """)
-  void onlyWhatIsRankedTellsWhichFileIsLater(String pick, String oldest, String newest) throws Exception {
+  void onlyWhatIsRankedTellsWhichFileIsLater(String pick, String oldest, String newest)
+      throws Exception {
     arrive("shop=2/day=1/a.csv", "id\n1");
     arrive("shop=0/day=2/a.csv", "id\n2");
     arrive("shop=3/day=3/a.csv", "id\n3");
@@ -287,7 +288,9 @@ class FilteredLoadsTest {
     for (int id = 0; id < 30; id++) {
       arrive("day=%d/%d.csv".formatted(id % 2, id), "id\n" + id);
     }
-    String some = "WHERE filename IN (SELECT filename FROM n GROUP BY day, filename %s LIMIT 10)".formatted(order);
+    String some =
+        "WHERE filename IN (SELECT filename FROM n GROUP BY day, filename %s LIMIT 10)"
+            .formatted(order);
     assertThat(load(some)).hasSize(10);
     assertThat(load(some)).hasSize(20);
     assertThat(load("")).hasSize(30).doesNotHaveDuplicates();

@@ -68,7 +68,6 @@ class NarrowedReadingsTest extends RaceFixture {
     assertThat(contents("digest")).isEqualTo("2new 3new 4new");
   }
 
-  
   @Test
   void aDrawThatNothingUsesDoesNotFailARacedJob() throws Exception {
     aJobDoesNotPayForANextLoadWithTheSameKeys(

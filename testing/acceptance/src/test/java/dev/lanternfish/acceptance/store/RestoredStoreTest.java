@@ -61,8 +61,12 @@ class RestoredStoreTest {
           "shuffled",
           "small",
           "(SELECT id FROM archive ORDER BY random() LIMIT %d) t".formatted(ROWS));
-      stopHalfway(before, "picked", "small", "archive WHERE id IN (SELECT id FROM archive TABLESAMPLE BERNOULLI (2))");
- stopHalfway(before, "sampled", "small", "archive TABLESAMPLE BERNOULLI (2)");
+      stopHalfway(
+          before,
+          "picked",
+          "small",
+          "archive WHERE id IN (SELECT id FROM archive TABLESAMPLE BERNOULLI (2))");
+      stopHalfway(before, "sampled", "small", "archive TABLESAMPLE BERNOULLI (2)");
       stopHalfway(before, "scanned", "voter", "tickets");
       stopHalfway(before, "grouped", "voter", "(SELECT id FROM tickets GROUP BY id) t");
     }
@@ -176,13 +180,11 @@ class RestoredStoreTest {
   }
 
   @Test
-  
   void aJobShufflesItsRowsAsBefore() throws SQLException {
     assertResumedJobFindsItsAnswers("shuffled");
   }
 
   @Test
-  
   void aJobSamplesItsRowsAsBefore() throws SQLException {
     assertResumedJobFindsItsAnswers("sampled");
   }
