@@ -14,3 +14,6 @@ a worker still counts as slow when the schedule ends. That was not traced.
 The schedules moved again when the catalog's head got a second key. The first seed that fails is now 5804, in the same way. The first to catch a lease that is counted from its receipt is now 2663, so all checks run 3,000 seeds.
 A store with two winners no longer loses a commit in 2,000 seeds. It is caught by the members' differing views.
 A second developer (a model), who had written the second key but not this change, accepted it: no seed that had to pass was dropped, and 11065 now must pass too.
+
+**The slow worker, traced.** In seeds 5804 and 6440 the worker really is frozen twice in a row, so the verdict is right. It then has a minute's probation, and `Schedule.checkMembers` looks after 21 s. So that check asks too much, and the product is not at fault. It was left as it is.
+[Z3104](Z3104-one-request-over-the-quota.md)'s fix moved seed 5804, and the marked test now runs 6440. Of seeds 3,000 to 15,999, only it and 13676 fail, both on that check. The ledger's few tokens were not looked into.
