@@ -7,4 +7,4 @@ Test: `LimitsInUseTest.oneLongThoughtDoesNotFailAStatementThatFitsItsBudget`
 [G11](G11-reasoning-passes-budgets.md)'s fix added the largest excess so far to every later reservation. After one reply of 20,000 tokens, few
 requests fitted at once, and the statement failed with 53400 once less than that was left, as it did in the test.
 
-A request now reserves the mean excess. That protects a budget less where reasoning varies, which is G11's open part.
+One long thought now counts only toward the mean excess.

@@ -29,6 +29,8 @@ public final class SiteTally {
     HEDGE
   }
 
+  private static final int MOST_TIMES_MEAN_EXCESS = 8;
+
   private final CallSite site;
   private final LongAdder sharedCalls = new LongAdder();
   private final LongAdder cacheHits = new LongAdder();
@@ -54,6 +56,8 @@ public final class SiteTally {
   private int open;
   private long replies;
   private long tokensBeyondCaps;
+  private long largestExcess;
+  private long secondLargestExcess;
 
   SiteTally(CallSite site) {
     this.site = site;
@@ -111,11 +115,17 @@ public final class SiteTally {
   public void replied(long tokensBeyondCap) {
     replies++;
     tokensBeyondCaps += Math.max(0, tokensBeyondCap);
+    secondLargestExcess = Math.clamp(tokensBeyondCap, secondLargestExcess, largestExcess);
+    largestExcess = Math.max(largestExcess, tokensBeyondCap);
   }
 
-  /** The mean, since the largest would let one long thought stop a statement that fits. */
+  /**
+   * What to reserve beyond a request's cap. The mean is too little, since the requests that reason
+   * most stay open longest. The largest would let a rare long thought stop a statement that fits.
+   */
   public long excessTokens() {
-    return replies == 0 ? 0 : Math.ceilDiv(tokensBeyondCaps, replies);
+    long mean = replies == 0 ? 0 : Math.ceilDiv(tokensBeyondCaps, replies);
+    return Math.clamp(secondLargestExcess, mean, MOST_TIMES_MEAN_EXCESS * mean);
   }
 
   /**

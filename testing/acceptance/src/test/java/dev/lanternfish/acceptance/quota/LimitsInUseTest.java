@@ -255,7 +255,6 @@ class LimitsInUseTest {
   }
 
   @Test
-  @KnownBug(value = "G11", intermittent = true)
   void aBudgetHoldsIfTheQuickRepliesDoNotReason() throws Exception {
     AtomicLong requests = new AtomicLong();
     AtomicLong billed = new AtomicLong();
@@ -274,6 +273,28 @@ class LimitsInUseTest {
               () ->
                   sql.run(
                       "SELECT count(ai_filter('row ' || i, 'Is it?', model => 'uneven')) FROM generate_series(1, 2000) i"))
+          .hasFieldOrPropertyWithValue("SQLState", "53400");
+      assertThat(billed).hasValueLessThanOrEqualTo(50_000);
+    }
+  }
+
+  @Test
+  @KnownBug("Z3602")
+  void aBudgetHoldsIfTheFirstRepliesReasonAtGreatLength() throws Exception {
+    AtomicLong billed = new AtomicLong();
+    try (var gateway =
+        new ScriptedGateway(
+            _ -> {
+              billed.addAndGet(60_010);
+              return Reply.answer("{\"answer\": true}", 60_000);
+            })) {
+      define("brooding", gateway.url(), "requests_per_second = 400");
+      sql.run("SET max_model_tokens = 50000");
+
+      assertThatThrownBy(
+              () ->
+                  sql.run(
+                      "SELECT count(ai_filter('row ' || i, 'Is it?', model => 'brooding')) FROM generate_series(1, 2000) i"))
           .hasFieldOrPropertyWithValue("SQLState", "53400");
       assertThat(billed).hasValueLessThanOrEqualTo(50_000);
     }
