@@ -22,3 +22,5 @@ To all other nodes, that machine and one that has lost power look the same, for 
 A kernel timer that kills a frozen process would cover a long `SIGSTOP`, though not a suspension, at the price of that worker. It was not built.
 
 0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.
+
+A reviewer (a model) proposed that timer again. To cover many frozen owners, or a limit of 1, it would have to kill any worker that is paused for about 5 s. It would still leave a suspended machine, so the argument above stands.

@@ -20,3 +20,5 @@ It would not be a proof either: a frozen owner cannot hang up at the timeout, so
 **Why no system can do better.** Take two runs that are equal until the owner freezes. In one its requests end a moment later, and in the other they go on. Only the frozen owner and the gateway can see which, and the API has no way to ask the gateway. So a system that ever uses those slots again passes the limit in some run.
 
 0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.
+
+A reviewer (a model) proposed the dropped attempt as an option. That would leave the default as it is, and could not hold beyond the timeout either, so it was not added.

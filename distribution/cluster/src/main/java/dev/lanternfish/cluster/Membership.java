@@ -3,6 +3,7 @@ package dev.lanternfish.cluster;
 import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.core.model.Route;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.Peer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -61,6 +62,9 @@ public interface Membership {
   default boolean leaderCannotWrite() {
     return false;
   }
+
+  /** Tells the leader that this node's calls are stuck on an owner, so that it deals in another. */
+  default void complainOf(Peer owner) {}
 
   /** Counts answers that this node has stored, since a gateway with large ones gets more owners. */
   default void noteAnswers(String gateway, long bytes) {}

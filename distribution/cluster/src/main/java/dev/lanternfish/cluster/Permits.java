@@ -101,6 +101,11 @@ public interface Permits {
     /** The gateway answered with a rate-limit 429. Implies {@link #finished}. */
     void refused();
 
+    /** As {@link #refused}, for a model that gets nothing else. It does not lower the rate. */
+    default void shutOut() {
+      finished();
+    }
+
     /**
      * The request was answered, was never written, or can no longer arrive because its connection
      * is closed. Every permit must end with this. Implies {@link #delivered}.

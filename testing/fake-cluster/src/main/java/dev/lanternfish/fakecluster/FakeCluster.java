@@ -9,6 +9,7 @@ import dev.lanternfish.cluster.Resource;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.model.Pool;
+import dev.lanternfish.net.Peer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -68,6 +69,8 @@ public class FakeCluster {
         .map(ShardAssignment::new);
   }
 
+  protected void complainOf(Peer owner) {}
+
   protected boolean isStalling(Member node) {
     return false;
   }
@@ -106,6 +109,11 @@ public class FakeCluster {
     @Override
     public void onChange(Consumer<Membership> listener) {
       listeners.add(() -> listener.accept(this));
+    }
+
+    @Override
+    public void complainOf(Peer owner) {
+      FakeCluster.this.complainOf(owner);
     }
 
     @Override

@@ -2,6 +2,8 @@ package dev.lanternfish.cluster.leader;
 
 import static dev.lanternfish.cluster.protocol.QuotaLimit.UNLIMITED;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * Finds the rate that a gateway takes when that is below its quota.
  *
@@ -37,6 +39,9 @@ final class Backoff {
 
   private static final double LONGEST_REST_SECONDS = 10;
 
+  /** Below this rate the rest is longer, or a try would cost a large share of the requests. */
+  private static final double LOW_RATE = 3;
+
   /** A share of refusals that only {@link HeavyNoise} can show to be noise. */
   private static final double HEAVY_SHARE = 0.3;
 
@@ -46,7 +51,13 @@ final class Backoff {
   /** A gateway that refuses this share is shut, which says nothing about its limit. */
   private static final double SHUT_SHARE = 0.9;
 
-  private static final int SHUT_COUNT = 30;
+  /** Just above a low ceiling, a second may well have nothing but a refusal or two. */
+  private static final int SHUT_COUNT = 4;
+
+  /** A spell is over after so many requests with no refusal, or seconds without a request. */
+  private static final int CALM_REQUESTS = 20;
+
+  private static final int IDLE_SECONDS = 30;
 
   /** How much of the highest rate sent is remembered from one second to the next. */
   private static final double PEAK_MEMORY = 0.98;
@@ -57,9 +68,20 @@ final class Backoff {
   /** With more noise than this, one refusal says nothing about the limit. */
   private static final double QUIET_SHARE = 0.01;
 
+  /** A second with fewer cannot tell light noise from a limit by itself. */
+  private static final int FEW_REQUESTS = 20;
+
   private final Noise noise = new Noise();
-  private final HeavyNoise heavyNoise = new HeavyNoise();
-  private boolean hasHeavyNoise;
+  private @Nullable RefusalSpell spell;
+  private @Nullable HeavyNoise heavyNoise;
+  private long acceptedInARow;
+  private long refusedInARow;
+  private long idleSeconds;
+
+  /** Since the last second with requests and no heavy share of refusals. */
+  private long refusedLately;
+
+  private int noiseTrials;
   private double rate;
   private double ceiling;
   private double rateBeforeCut;
@@ -87,37 +109,39 @@ final class Backoff {
 
   /** Whether a refusal most likely means that the gateway's window is full. */
   boolean isNearLimit() {
-    return isActive() && noise.share() < QUIET_SHARE;
+    return isActive() && heavyNoise == null && noise.share() < QUIET_SHARE;
   }
 
   /** Whether even a run of refusals is likely to be noise. */
   boolean hasHeavyNoise() {
-    return hasHeavyNoise;
+    return heavyNoise != null;
   }
 
   /** Called about once a second, with the traffic since the last call. */
   void review(Traffic traffic, double quotaRate) {
+    countRuns(traffic.allRefusals());
+    if (followsHeavyNoise(traffic, quotaRate)) {
+      return;
+    }
     if (settling) {
       // Part of this traffic was sent before the owners heard of the last cut.
       settling = false;
       return;
     }
     recentPeak = Math.max(traffic.sentPerSecond(), recentPeak * PEAK_MEMORY);
-    boolean heavy =
-        traffic.refusedShare() >= HEAVY_SHARE
-            && (traffic.refused() >= HEAVY_COUNT || rate < HEAVY_COUNT);
-    if (isHeavyNoise(traffic, heavy, quotaRate)) {
-      raise(quotaRate);
-      return;
+    if (traffic.sent() < FEW_REQUESTS) {
+      reviewLightNoise(traffic);
     }
+    boolean heavy = isHeavy(traffic);
     if (heavy || !noise.couldExplain(traffic)) {
+      spell = spell == null ? new RefusalSpell(noiseTrials) : spell;
       // A cut falls short if its second was only partly over the limit, or the owners braked.
       boolean useless = !heavy && rate <= ceiling && rate < (1 - NEAR_CEILING) * rateBeforeCut;
       uselessCuts = useless ? uselessCuts + 1 : 0;
       cut(traffic, heavy, quotaRate);
       boolean slight = traffic.refused() <= Math.max(1, QUIET_SHARE * traffic.sent());
       if (uselessCuts >= (slight ? 1 : CUTS_BEFORE_NOISE)) {
-        noise.relearn(traffic);
+        noise.relearn(traffic.refusals());
         climb = Math.max(climb, noise.share() / 2);
       }
       return;
@@ -135,38 +159,68 @@ final class Backoff {
     }
   }
 
-  private boolean isHeavyNoise(Traffic traffic, boolean heavy, double quotaRate) {
-    boolean shut = traffic.refusedShare() >= SHUT_SHARE && traffic.refused() >= SHUT_COUNT;
-    if (hasHeavyNoise) {
-      hasHeavyNoise = !shut && noise.couldExplain(traffic);
-      if (hasHeavyNoise) {
-        noise.learn(traffic);
-        noise.doubt(traffic);
-        hasHeavyNoise = noise.share() > FEW_SHARE;
-      } else {
-        noise.relearn(Traffic.NONE);
-      }
-    } else if (shut) {
-      heavyNoise.forget();
-    } else if (!(heavy || isActive())) {
-      heavyNoise.startFrom(traffic);
-    } else if (heavyNoise.review(traffic, heavy, Math.min(rate, quotaRate)).orElse(null)
-        instanceof Traffic sample) {
-      hasHeavyNoise = true;
-      noise.relearn(sample);
-      climb = FASTEST_CLIMB;
-      ceiling = 0;
-      restSeconds = 0;
+  private void reviewLightNoise(Traffic traffic) {
+    noise.doubtIfExceeded(traffic);
+    if (spell != null && rate < ceiling) {
+      spell.lightNoise(traffic).filter(seen -> noise.share() < seen.share() / 2).ifPresent(noise::relearn);
     }
-    return hasHeavyNoise;
+  }
+
+  /** The owners' braking, or a low rate, may leave too few requests for many refusals a second. */
+  private boolean isHeavy(Traffic traffic) {
+    boolean lightNoise = noise.share() > QUIET_SHARE && noise.share() < HEAVY_SHARE;
+    boolean tooMany =
+        lightNoise
+            ? refusedLately >= 2 * HEAVY_COUNT
+            : refusedLately >= HEAVY_COUNT || rate < HEAVY_COUNT;
+    return traffic.refusedShare() >= HEAVY_SHARE && (traffic.refused() >= HEAVY_COUNT || tooMany);
+  }
+
+  private void countRuns(Refusals second) {
+    acceptedInARow = second.refused() > 0 ? 0 : acceptedInARow + second.sent();
+    refusedInARow = second.accepted() > 0 ? 0 : refusedInARow + second.refused();
+    refusedLately = second.sent() > 0 && second.share() < HEAVY_SHARE ? 0 : refusedLately + second.refused();
+    idleSeconds = second.sent() > 0 ? 0 : idleSeconds + 1;
+  }
+
+  /** Says whether {@link HeavyNoise} has set the rate. */
+  private boolean followsHeavyNoise(Traffic traffic, double quotaRate) {
+    boolean calm = acceptedInARow >= CALM_REQUESTS || idleSeconds >= IDLE_SECONDS;
+    double allowed = Math.min(rate, quotaRate);
+    HeavyNoise guide = heavyNoise;
+    if (guide != null) {
+      heavyNoise = !calm && guide.review(traffic.allRefusals(), quotaRate) ? guide : null;
+      noiseTrials = guide.isProved() ? 0 : noiseTrials;
+    } else if (spell != null && spell.suggestsNoise(traffic, allowed)) {
+      guide = new HeavyNoise(spell.atSafeRates(), allowed, quotaRate);
+      noiseTrials++;
+      heavyNoise = guide;
+      forgetLimit();
+    } else {
+      spell = calm ? null : spell;
+      noiseTrials = calm ? 0 : noiseTrials;
+      return false;
+    }
+    rate = guide.rate() < quotaRate ? guide.rate() : UNLIMITED;
+    return true;
+  }
+
+  private void forgetLimit() {
+    spell = null;
+    noise.relearn(Refusals.NONE);
+    climb = FASTEST_CLIMB;
+    ceiling = 0;
+    lastGoodRate = 0;
+    restSeconds = 0;
+    uselessCuts = 0;
+    settling = false;
   }
 
   private void cut(Traffic traffic, boolean heavy, double quotaRate) {
     // A few refusals in light traffic say little about the limit, so they at most halve the rate.
     double allowed = Math.min(Math.min(rate, quotaRate), 100 + 16 * recentPeak);
     double least = Math.max(LEAST_RATE, (heavy ? traffic.sentPerSecond() : allowed) / 2);
-    boolean shut = traffic.refusedShare() >= SHUT_SHARE;
-    least = Math.max(least, heavyNoise.leastRate());
+    boolean shut = traffic.refusedShare() >= SHUT_SHARE && Math.max(refusedInARow, traffic.refused()) >= SHUT_COUNT;
     boolean wasTry = rate > ceiling && lastGoodRate > 0 && !shut;
     // A few refusals may come from a burst in a second that was slow for other reasons.
     boolean few = traffic.refused() < HEAVY_COUNT || traffic.refusedShare() < FEW_SHARE;
@@ -178,9 +232,10 @@ final class Backoff {
     rate = Math.min(allowed, Math.max(least, ceiling * BELOW_CEILING));
     rateAfterCut = rate;
     climb = shut ? FASTEST_CLIMB : FIRST_CLIMB;
+    double longestRest = LONGEST_REST_SECONDS * Math.clamp(LOW_RATE / rate, 1, LOW_RATE);
     restSeconds =
         wasTry
-            ? (int) Math.min(LONGEST_REST_SECONDS, REQUESTS_PER_REFUSAL * traffic.refused() / rate)
+            ? (int) Math.min(longestRest, REQUESTS_PER_REFUSAL * traffic.refused() / rate)
             : 0;
     lastGoodRate = 0;
     recentPeak = 0;

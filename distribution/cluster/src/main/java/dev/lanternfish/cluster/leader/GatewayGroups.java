@@ -57,8 +57,11 @@ final class GatewayGroups {
         dealtOut.addAll(each.reach.dealtOut(cutOff, choice.owners(), othersAreIdle, now));
         needs.add(each.need(requireNonNull(quotas.byGateway().get(each.gateway))));
       }
+      int count = ownerCount.of(needs);
+      List<Candidate> able = workers.stream().filter(each -> !dealtOut.contains(each.peer())).toList();
+      dealtOut.addAll(Complaints.dealtOut(able, count, now));
       List<Peer> owners =
-          choice.choose(ownerCount.of(needs), workers, dealtOut, !busy.isEmpty(), now);
+          choice.choose(count, workers, dealtOut, !busy.isEmpty(), now);
       group.forEach(each -> each.assign(owners, choice.standIns()));
     }
   }

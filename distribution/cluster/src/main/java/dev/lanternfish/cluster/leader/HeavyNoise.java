@@ -1,85 +1,142 @@
 package dev.lanternfish.cluster.leader;
 
-import java.util.Optional;
-
 /**
- * Notices when deep cuts of the rate leave a large share of refusals as it was. At a real limit, a
- * quarter of the rate lowers any share under 90% by over 30 points.
+ * Sets the rate while a gateway seems to refuse a large share of requests at any rate.
+ *
+ * <p>It samples the refusals at a low rate, and then raises the rate for as long as they get no
+ * likelier. At a real limit, four times the rate makes their odds over four times as high. A limit
+ * can also take the place of noise unseen, so now and then the rate dips for a new sample.
  */
 final class HeavyNoise {
-  private static final double DEEP_CUT = 0.25;
-  private static final double SAME_SHARE = 0.15;
-  private static final double LEAST_SHARE = 0.25;
+  private static final int DIP = 4;
+  private static final double LEAST_RATE = 1;
 
-  /** Beyond this, the noise would also explain a gateway that refuses everything. */
-  private static final double MOST_SHARE = 0.8;
+  // A sample at the low rate needs both.
+  private static final int ENOUGH_ACCEPTED = 20;
+  private static final int ENOUGH_SENT = 60;
 
-  /** The owners brake at the first refusals, so the rate that met those is remembered a while. */
-  private static final double PEAK_MEMORY = 0.95;
+  /** The first sample starts at a crawl, so its rate grows until it has so many requests. */
+  private static final int LARGE_SAMPLE = 500;
 
-  private static final long ENOUGH_REQUESTS = 40;
-  private static final long MOST_REQUESTS = 400;
-  private static final int MOST_REVIEWS = 300;
+  private static final double SAMPLE_GROWTH = 1.5;
 
-  private Traffic before = Traffic.NONE;
-  private Traffic after = Traffic.NONE;
-  private double highestRate;
-  private int reviews;
+  /** {@link Noise} deals with a smaller share. */
+  private static final double LEAST_SHARE = 0.15;
 
-  /**
-   * Takes a second's traffic, and returns that since the deep cut once it proves to be noise.
-   *
-   * @param heavy whether its refusals would be taken for a limit
-   * @param rate what it was allowed
-   */
-  Optional<Traffic> review(Traffic traffic, boolean heavy, double rate) {
-    if (reviews == 0 && !heavy) {
-      startFrom(traffic);
-      return Optional.empty();
+  /** The gateway is shut once it has refused so many in a row of those that it should accept. */
+  private static final int MISSED_ANSWERS = 12;
+
+  private static final int LEAST_SECONDS_BETWEEN_DIPS = 40;
+  private static final int SECONDS_PER_SECOND_OF_DIP = 20;
+
+  private final Refusals atFirstRate;
+  private final double firstRate;
+  private double rate;
+  private Refusals baseline = Refusals.NONE;
+  private Refusals sample = Refusals.NONE;
+  private int sampleSeconds;
+  private long refusedInARow;
+  private int secondsUntilDip;
+  private boolean isLow = true;
+  private boolean settling;
+  private boolean proved;
+  private boolean metLimit;
+
+  HeavyNoise(Refusals seen, double rate, double quotaRate) {
+    this.atFirstRate = seen;
+    this.firstRate = rate;
+    this.rate = Math.min(Math.max(LEAST_RATE, rate), quotaRate / DIP);
+  }
+
+  /** The most requests a second. After the last review, the rate to go on from. */
+  double rate() {
+    return rate;
+  }
+
+  /** Whether a higher rate has left the refusals no likelier. */
+  boolean isProved() {
+    return proved;
+  }
+
+  /** Takes a second's requests, and says whether their refusals may still be heavy noise. */
+  boolean review(Refusals second, double quotaRate) {
+    refusedInARow = second.accepted() > 0 ? 0 : refusedInARow + second.refused();
+    if (isShut()) {
+      rate = firstRate;
+      return false;
     }
-    if (before.sent() < ENOUGH_REQUESTS) {
-      before = before.plus(traffic);
-      highestRate = Math.max(highestRate, traffic.sentPerSecond());
-    } else if (rate <= DEEP_CUT * highestRate) {
-      after = after.plus(traffic);
+    if (settling) {
+      settling = false;
+      return true;
     }
-    if (isUndecided() && ++reviews < MOST_REVIEWS) {
-      return Optional.empty();
+    sample = sample.plus(second);
+    sampleSeconds++;
+    if (sample.sent() >= ENOUGH_SENT && sample.share() < LEAST_SHARE) {
+      return false;
     }
-    Optional<Traffic> noise = Optional.of(after).filter(_ -> isUnchanged());
-    forget();
-    return noise;
+    if (showsLimitAlone()) {
+      rate = firstRate;
+      return false;
+    }
+    secondsUntilDip--;
+    if (isLow) {
+      reviewLowRate(quotaRate);
+    } else if (sample.sent() >= DIP * baseline.sent()) {
+      reviewHighRate(quotaRate);
+    }
+    return true;
   }
 
-  /** The rate below which a trial that is under way would starve. */
-  double leastRate() {
-    return DEEP_CUT / 2 * highestRate;
+  /** Whether a limit binds at so low a rate that no dip would get under it. */
+  private boolean showsLimitAlone() {
+    return baseline.sent() == 0
+        ? sample.isWorseThan(atFirstRate)
+        : !isLow && rate <= DIP * LEAST_RATE && sample.isWorseThan(baseline);
   }
 
-  /** A small sample's share is often off by ten points, so one that is still high is enlarged. */
-  private boolean isUndecided() {
-    return after.sent() < ENOUGH_REQUESTS
-        || (after.sent() < MOST_REQUESTS && after.refusedShare() > LEAST_SHARE && !isUnchanged());
+  private boolean isShut() {
+    return baseline.sent() == 0
+        ? refusedInARow >= LARGE_SAMPLE
+        : refusedInARow * (1 - baseline.share()) >= MISSED_ANSWERS;
   }
 
-  private boolean isUnchanged() {
-    double share = after.refusedShare();
-    return after.sent() >= ENOUGH_REQUESTS
-        && share > Math.max(LEAST_SHARE, before.refusedShare() - SAME_SHARE)
-        && share < MOST_SHARE;
+  private void reviewLowRate(double quotaRate) {
+    if (sample.accepted() >= ENOUGH_ACCEPTED && sample.sent() >= ENOUGH_SENT) {
+      baseline = sample;
+      secondsUntilDip =
+          Math.max(LEAST_SECONDS_BETWEEN_DIPS, SECONDS_PER_SECOND_OF_DIP * sampleSeconds);
+      isLow = false;
+      sampleAt(Math.min(quotaRate, DIP * rate));
+    } else if (baseline.sent() == 0 && sample.sent() < LARGE_SAMPLE) {
+      rate = Math.min(quotaRate / DIP, SAMPLE_GROWTH * rate);
+    }
   }
 
-  /** Takes a second with no limit in sight. */
-  void startFrom(Traffic traffic) {
-    double peak = Math.max(traffic.sentPerSecond(), PEAK_MEMORY * highestRate);
-    forget();
-    highestRate = peak;
+  private void reviewHighRate(double quotaRate) {
+    double sentRate = Math.min(rate, sample.sent() / (double) sampleSeconds);
+    if (sample.isWorseThan(baseline)) {
+      // The rate that would get as many through, were only the noise refused.
+      double useful = sentRate * (1 - sample.share()) / (1 - baseline.share());
+      metLimit = true;
+      dipFrom(Math.max(useful, sentRate / DIP), quotaRate);
+    } else if (secondsUntilDip <= 0) {
+      metLimit = false;
+      dipFrom(sentRate, quotaRate);
+    } else {
+      proved = true;
+      sampleAt(Math.min(quotaRate, metLimit ? rate : 2 * rate));
+    }
   }
 
-  void forget() {
-    before = Traffic.NONE;
-    after = Traffic.NONE;
-    highestRate = 0;
-    reviews = 0;
+  private void dipFrom(double high, double quotaRate) {
+    isLow = true;
+    settling = true;
+    sampleAt(Math.min(quotaRate / DIP, Math.max(LEAST_RATE, high / DIP)));
+  }
+
+  private void sampleAt(double next) {
+    rate = next;
+    sample = Refusals.NONE;
+    sampleSeconds = 0;
   }
 }

@@ -12,9 +12,12 @@ final class Noise {
   /** True noise goes without so many of its refusals in a row under once in a hundred times. */
   private static final double MISSED_REFUSALS = 5;
 
+  private static final double SURPLUS_REFUSALS = 5;
+
   private double sent;
   private double refused;
   private double missed;
+  private double surplus;
 
   double share() {
     return sent == 0 ? 0 : refused / sent;
@@ -24,7 +27,15 @@ final class Noise {
   void doubt(Traffic traffic) {
     missed = traffic.refused() == 0 ? missed + expected(traffic) : 0;
     if (missed > MISSED_REFUSALS) {
-      relearn(traffic);
+      relearn(traffic.refusals());
+    }
+  }
+
+  /** Forgets it if refusals keep passing twice the usual, which a second of few requests hides. */
+  void doubtIfExceeded(Traffic traffic) {
+    surplus = Math.max(0, surplus + traffic.refused() - 2 * expected(traffic));
+    if (surplus > SURPLUS_REFUSALS) {
+      relearn(Refusals.NONE);
     }
   }
 
@@ -34,11 +45,12 @@ final class Noise {
     refused = refused * kept + traffic.refused();
   }
 
-  /** Forgets all but this traffic, which has shown the old share to be wrong. */
-  void relearn(Traffic traffic) {
+  /** Forgets all but this sample, which has shown the old share to be wrong. */
+  void relearn(Refusals sample) {
     missed = 0;
-    sent = traffic.sent();
-    refused = traffic.refused();
+    surplus = 0;
+    sent = sample.sent();
+    refused = sample.refused();
   }
 
   boolean isUsual(Traffic traffic) {

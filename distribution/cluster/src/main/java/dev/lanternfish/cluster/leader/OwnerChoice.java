@@ -38,8 +38,9 @@ final class OwnerChoice {
    *
    * @param since when it became a member
    * @param unreachable the gateways that it has tried and cannot use
+   * @param complainedOfAt when a node's calls were last stuck on it
    */
-  record Candidate(Peer peer, long since, List<String> unreachable) {}
+  record Candidate(Peer peer, long since, List<String> unreachable, long complainedOfAt) {}
 
   private record Ranked(long rank, Candidate candidate) {}
 

@@ -24,6 +24,7 @@ final class Roster {
     final long since;
     NodeLoad load = NodeLoad.NONE;
     List<String> unreachable = List.of();
+    long complainedOfAt = NEVER;
     long heardAt = NEVER;
     long deadline;
 
@@ -72,6 +73,12 @@ final class Roster {
     if (!entry.unreachable.equals(beat.unreachable())) {
       entry.unreachable = beat.unreachable();
       changes++;
+    }
+    for (Peer owner : beat.complaints()) {
+      if (byName.get(owner.name()) instanceof Entry accused && accused.member.peer().equals(owner)) {
+        accused.complainedOfAt = now;
+        changes++;
+      }
     }
     entry.load = beat.load();
     entry.heardAt = now;
@@ -128,7 +135,7 @@ final class Roster {
   List<OwnerChoice.Candidate> candidates() {
     return byName.values().stream()
         .filter(entry -> slowWorkers.judged(entry.member).isActiveWorker())
-        .map(e -> new OwnerChoice.Candidate(e.member.peer(), e.since, e.unreachable))
+        .map(e -> new OwnerChoice.Candidate(e.member.peer(), e.since, e.unreachable, e.complainedOfAt))
         .toList();
   }
 

@@ -9,22 +9,33 @@ import dev.lanternfish.cluster.protocol.PermitUsage;
 record Traffic(
     long sent,
     long refused,
+    long shutOut,
     double sentPerSecond,
     double tokensPerSecond,
     double answerBytesPerSecond) {
-  static final Traffic NONE = new Traffic(0, 0, 0, 0, 0);
+  static final Traffic NONE = new Traffic(0, 0, 0, 0, 0, 0);
 
   Traffic plus(Traffic other) {
     return new Traffic(
         sent + other.sent,
         refused + other.refused,
+        shutOut + other.shutOut,
         sentPerSecond + other.sentPerSecond,
         tokensPerSecond + other.tokensPerSecond,
         answerBytesPerSecond + other.answerBytesPerSecond);
   }
 
   double refusedShare() {
-    return refused == 0 ? 0 : refused / (double) Math.max(sent, refused);
+    return refusals().share();
+  }
+
+  Refusals refusals() {
+    return new Refusals(sent, refused);
+  }
+
+  /** With those of a model that seemed shut out, as one often does under heavy noise. */
+  Refusals allRefusals() {
+    return new Refusals(sent, refused + shutOut);
   }
 
   double refusedPerSecond() {
@@ -63,6 +74,7 @@ record Traffic(
               : new Traffic(
                   sent,
                   last.refused() - first.refused(),
+                  last.shutOut() - first.shutOut(),
                   sent / seconds,
                   Math.max(0, last.spent().tokens() - first.spent().tokens()) / seconds,
                   (last.answerBytes() - first.answerBytes()) / seconds);

@@ -177,6 +177,11 @@ public final class ControlNode implements Cluster, Membership {
   }
 
   @Override
+  public void complainOf(Peer owner) {
+    follower.complainOf(owner);
+  }
+
+  @Override
   public void noteAnswers(String gateway, long bytes) {
     permits(gateway).noteAnswers(bytes);
   }

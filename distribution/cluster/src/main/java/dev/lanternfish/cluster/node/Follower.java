@@ -20,7 +20,10 @@ import dev.lanternfish.cluster.protocol.PermitUsage;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Peer;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,7 @@ final class Follower implements LeaderSearch.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
   private static final long WARN_AFTER = 3 * SILENCE;
 
+  private final Set<Peer> complaints = ConcurrentHashMap.newKeySet();
   private final Environment environment;
   private final Supplier<NodeLoad> load;
   private final Runnable onViewChange;
@@ -253,6 +257,11 @@ final class Follower implements LeaderSearch.Listener {
     }
   }
 
+  /** Any thread. */
+  void complainOf(Peer owner) {
+    complaints.add(owner);
+  }
+
   private boolean isDraining() {
     return self.state() == Member.State.DRAINING;
   }
@@ -265,6 +274,8 @@ final class Follower implements LeaderSearch.Listener {
     lastAsked = environment.now();
     Map<String, PermitUsage> usage = allowances.report();
     cooledSince = Allowances.haveCooled(usage) ? Math.min(cooledSince, lastAsked) : Long.MAX_VALUE;
+    List<Peer> stuckOn = List.copyOf(complaints);
+    stuckOn.forEach(complaints::remove);
     return new Heartbeat(
         lastAsked,
         self,
@@ -278,6 +289,7 @@ final class Follower implements LeaderSearch.Listener {
         Math.min(adopted, allowances.oldestUndeliveredLedger()),
         awaitedCatalogs.isEmpty() ? 0 : awaitedCatalogs.lastKey(),
         allowances.unreachable(),
+        stuckOn,
         usage,
         stalls.totals());
   }

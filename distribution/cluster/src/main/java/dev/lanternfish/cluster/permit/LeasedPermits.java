@@ -64,6 +64,7 @@ public final class LeasedPermits implements Permits {
   private Allowance allowance = Allowance.NONE;
   private long ledger;
   private long refused;
+  private long shutOut;
   private long answerBytes;
   private double refusedShare;
   private long waitingTokens;
@@ -98,6 +99,7 @@ public final class LeasedPermits implements Permits {
             Amounts.of(limit -> meter(limit).settled()),
             Amounts.of(limit -> meter(limit).cooled(now)),
             refused,
+            shutOut,
             waitingTokens,
             deliveries.count(),
             answerBytes,
@@ -286,7 +288,7 @@ public final class LeasedPermits implements Permits {
       synchronized (LeasedPermits.this) {
         if (coolingTokens == null) {
           long now = clock.getAsLong();
-          startCooling(now, roundTrips.creditAfter(now - takenAt));
+          startCooling(now, roundTrips.creditAfter(takenAt, now));
         }
       }
     }
@@ -314,6 +316,16 @@ public final class LeasedPermits implements Permits {
             requestPace.skip(BRAKE_TURNS, now);
           }
           realWindow.refusedAt(creditedSecond.inUse(now), now);
+        }
+        finished();
+      }
+    }
+
+    @Override
+    public void shutOut() {
+      synchronized (LeasedPermits.this) {
+        if (!finished) {
+          shutOut++;
         }
         finished();
       }

@@ -38,6 +38,7 @@ public sealed interface Message {
    *     else {@code adopted}
    * @param wantedCatalog a catalog version whose quotas someone on the node waits for
    * @param unreachable the gateways that it cannot reach
+   * @param complaints the owners that its calls have been stuck on since its last heartbeat
    * @param stalls the nanoseconds for which its machine has kept it waiting, since it started
    */
   record Heartbeat(
@@ -53,6 +54,7 @@ public sealed interface Message {
       long settled,
       long wantedCatalog,
       List<String> unreachable,
+      List<Peer> complaints,
       Map<String, PermitUsage> usage,
       Map<Resource, Long> stalls)
       implements Message {}

@@ -7,6 +7,7 @@ package dev.lanternfish.cluster.protocol;
  * @param settled those of them that have begun to cool, and whose amount is final
  * @param cooled those of them that can be used again
  * @param refused requests that met a rate-limit 429
+ * @param shutOut further ones, whose model was getting nothing else
  * @param waitingTokens the most tokens, of input or of output, of a request that was turned down
  *     since the last report
  * @param undelivered the requests that are now on their way
@@ -17,12 +18,13 @@ public record PermitUsage(
     Amounts settled,
     Amounts cooled,
     long refused,
+    long shutOut,
     long waitingTokens,
     long undelivered,
     long answerBytes,
     Open open) {
   public static final PermitUsage NONE =
-      new PermitUsage(Amounts.ZERO, Amounts.ZERO, Amounts.ZERO, 0, 0, 0, 0, new Open(0, 0));
+      new PermitUsage(Amounts.ZERO, Amounts.ZERO, Amounts.ZERO, 0, 0, 0, 0, 0, new Open(0, 0));
 
   /**
    * How long the open requests are likely to go on, should their owner fall silent.

@@ -20,8 +20,9 @@ final class ModelGateway {
 
   final List<Arrival> arrivals = new ArrayList<>();
   private final Timeline time;
-  private final Deque<Long> lastSecond = new ArrayDeque<>();
-  private long perSecond = Long.MAX_VALUE;
+  private final Deque<Long> lastWindow = new ArrayDeque<>();
+  private long perWindow = Long.MAX_VALUE;
+  private long windowSeconds = 1;
   private boolean refusalsCount;
   private double randomRefusals;
   private LongUnaryOperator counting = LongUnaryOperator.identity();
@@ -31,9 +32,14 @@ final class ModelGateway {
     this.time = time;
   }
 
-  void limit(long perSecond, boolean refusalsCount) {
-    this.perSecond = perSecond;
+  void limit(long perWindow, boolean refusalsCount) {
+    this.perWindow = perWindow;
     this.refusalsCount = refusalsCount;
+  }
+
+  void takeOneEvery(long seconds) {
+    limit(1, false);
+    windowSeconds = seconds;
   }
 
   void refuseAtRandom(double share) {
@@ -52,12 +58,12 @@ final class ModelGateway {
   Arrival arrive(long estimate, boolean late) {
     long tokens = counting.applyAsLong(estimate);
     long now = time.now();
-    while (!lastSecond.isEmpty() && lastSecond.getFirst() <= now - SECOND) {
-      lastSecond.removeFirst();
+    while (!lastWindow.isEmpty() && lastWindow.getFirst() <= now - SECOND * windowSeconds) {
+      lastWindow.removeFirst();
     }
-    boolean overLimit = lastSecond.size() >= perSecond;
+    boolean overLimit = lastWindow.size() >= perWindow;
     if (!overLimit || refusalsCount) {
-      lastSecond.addLast(now);
+      lastWindow.addLast(now);
     }
     boolean refused = overLimit || time.chance(randomRefusals);
     long latency = refused ? 0 : time.between(meanLatency / 3, meanLatency * 5 / 3);

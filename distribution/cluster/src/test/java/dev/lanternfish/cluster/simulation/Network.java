@@ -167,6 +167,7 @@ final class Network {
               0,
               0,
               List.of(),
+              List.of(),
               Map.of(),
               Map.of()));
     }
@@ -194,6 +195,7 @@ final class Network {
               spent,
               spent,
               real.refused(),
+              real.shutOut(),
               real.waitingTokens(),
               real.undelivered(),
               real.answerBytes(),
@@ -212,6 +214,7 @@ final class Network {
         beat.settled(),
         beat.wantedCatalog(),
         beat.unreachable(),
+        beat.complaints(),
         usage,
         beat.stalls());
   }

@@ -9,7 +9,6 @@ import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
 import dev.lanternfish.core.model.Quota;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
@@ -231,7 +230,6 @@ class RateTest {
   }
 
   @Test
-  @KnownBug("Z492")
   void aRealLimitThatFollowsHeavyNoiseAtOnceIsFound() {
     start(perSecond(300), 8, () -> 100);
     world.gateway.refuseAtRandom(0.5);
@@ -245,7 +243,6 @@ class RateTest {
   }
 
   @Test
-  @KnownBug("Z3103")
   void aRealLimitOfOneRequestASecondIsFound() {
     start(perSecond(20), 8, () -> 100);
     world.gateway.limit(1, false);
@@ -256,7 +253,6 @@ class RateTest {
   }
 
   @Test
-  @KnownBug("Z192")
   void refusingNineInTenAtAnyRateDoesNotStopIt() {
     start(perSecond(500), 8, () -> 100);
     world.gateway.refuseAtRandom(0.9);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Resource;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,6 +49,22 @@ class SlowWorkerTest extends Scenario {
     world.time.runFor(80 * SECOND);
     assertThat(slow()).isEmpty();
     assertThat(owners()).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  @Test
+  @KnownBug("Z2037")
+  void aStarvedOwnerHoldsCallsForUnderTenSecondsOnBusyMachines() {
+    startWarm(100, 6);
+    Machine victim = owners().getFirst();
+    workers().stream()
+        .filter(other -> other != victim)
+        .forEach(other -> other.stutter(() -> 325 * MILLISECOND, () -> 175 * MILLISECOND, in(60)));
+    world.time.runFor(20 * SECOND);
+
+    afflict(victim, Ailment.STARVED, 40);
+    world.time.runFor(10 * SECOND);
+
+    assertThat(owners()).doesNotContain(victim);
   }
 
   @Test

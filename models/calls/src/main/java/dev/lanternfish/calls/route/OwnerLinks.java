@@ -61,6 +61,15 @@ final class OwnerLinks {
     return routes.assignment(pool).map(ShardAssignment::owners).orElse(List.of());
   }
 
+  /** With those that this node avoids. */
+  List<Peer> dealtTo(Gateway gateway) {
+    return membership.assignment(gateway.name()).map(ShardAssignment::owners).orElse(List.of());
+  }
+
+  void complainOf(Peer owner) {
+    membership.complainOf(owner);
+  }
+
   Gateway firstGateway(Pool pool) {
     return membership.routes(pool).getFirst().gateway();
   }

@@ -19,6 +19,8 @@ import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Peer;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -35,6 +37,9 @@ final class SiteCaller implements Lane.Client {
 
   /** Longer than one try of an owner that does not answer. */
   private static final long STALL_FORGOTTEN_AFTER = SECONDS.toNanos(15);
+
+  /** By then the leader has dropped an owner that is dead. */
+  private static final long COMPLAIN_AFTER = SECONDS.toNanos(2);
 
   /** After so many free answers in a row, calls leave their texts behind. */
   private static final int FREE_BEFORE_PEEKING = 1024;
@@ -81,6 +86,7 @@ final class SiteCaller implements Lane.Client {
 
   // Only the loop touches the rest.
   private final Map<Lane.Wire, Lane> lanes = new LinkedHashMap<>();
+  private final Set<Peer> lapsedOwners = new HashSet<>();
   private List<PendingCall> unrouted = new ArrayList<>();
   private @Nullable Account account;
   private long freeInARow;
@@ -216,11 +222,18 @@ final class SiteCaller implements Lane.Client {
       task.fail(new SqlException(SqlState.UNDEFINED_OBJECT, message));
     } else if (!services.owners().seemsDropped(gateway)) {
       stall(gateway, "no worker is available to call it");
+      if (now - stalledSince >= COMPLAIN_AFTER) {
+        // One at a time, or a node that reaches nobody would have every owner replaced at once.
+        services.owners().dealtTo(gateway).stream().findFirst().ifPresent(services.owners()::complainOf);
+      }
     }
   }
 
   @Override
   public void lapsed(Lane lane) {
+    if (!lapsedOwners.add(lane.wire.owner())) {
+      services.owners().complainOf(lane.wire.owner());
+    }
     stall(lane.site.model().gateway(), "the worker that calls it cannot reach the coordinator");
   }
 

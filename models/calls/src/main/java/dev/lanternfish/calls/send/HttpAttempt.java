@@ -20,14 +20,20 @@ import org.jspecify.annotations.Nullable;
 
 /** One HTTP request. However it ends, its permit is returned and it is billed once. */
 final class HttpAttempt implements Exchange.Listener, Request.Handle {
+  /** What a reply tells the cluster about its rate. */
+  enum RateSign {
+    NONE,
+    SLOW_DOWN,
+    SHUT_OUT
+  }
+
   /** The gateway's side of the story. */
   interface Observer {
     long nanos();
 
     Quota.TokenCounting tokenCounting();
 
-    /** Says whether the outcome is a limiter's, so that the cluster should slow down. */
-    boolean replied(Request request, int status, Outcome outcome, long sentAt, long now);
+    RateSign replied(Request request, int status, Outcome outcome, long sentAt, long now);
 
     void unanswered();
 
@@ -119,8 +125,11 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
     if (reply.status() != 200 || usage.inputTokens() > 0) {
       permit.produced(usage.outputTokens());
     }
-    if (observer.replied(request, reply.status(), outcome, sentAt, now)) {
+    RateSign sign = observer.replied(request, reply.status(), outcome, sentAt, now);
+    if (sign == RateSign.SLOW_DOWN) {
       permit.refused();
+    } else if (sign == RateSign.SHUT_OUT) {
+      permit.shutOut();
     } else if (usage.reported()) {
       Quota.TokenCounting rule = observer.tokenCounting();
       permit.settle(request.load().counted(rule, usage));

@@ -2,6 +2,7 @@ package dev.lanternfish.calls.send;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.lanternfish.calls.send.HttpAttempt.RateSign;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.calls.spending.Bottleneck;
@@ -351,7 +352,7 @@ public final class Sender {
 
     /** A 503 among answers is a limiter's. In an outage, slowing down would only delay recovery. */
     @Override
-    public boolean replied(Request request, int status, Outcome outcome, long sentAt, long now) {
+    public RateSign replied(Request request, int status, Outcome outcome, long sentAt, long now) {
       String model = request.prompt().model().remoteName();
       meters.replied(status);
       if (outcome instanceof Outcome.Answered) {
@@ -362,7 +363,7 @@ public final class Sender {
           reachability.answered(sentAt);
         }
         meters.answered(now - sentAt, outcome.usage());
-        return false;
+        return RateSign.NONE;
       }
       boolean limited =
           outcome instanceof Outcome.Throttled
@@ -373,7 +374,13 @@ public final class Sender {
         meters.throttled();
       }
       // A full flex tier says nothing of the quota.
-      return limited && !request.isFlex() && !request.isShutOut(now) && !modelLimits.refused(model);
+      if (!limited || request.isFlex()) {
+        return RateSign.NONE;
+      }
+      if (request.isShutOut(now)) {
+        return modelLimits.isLimited(model) ? RateSign.NONE : RateSign.SHUT_OUT;
+      }
+      return modelLimits.refused(model) ? RateSign.NONE : RateSign.SLOW_DOWN;
     }
 
     @Override

@@ -5,6 +5,7 @@ import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.fakecluster.FakeCluster;
 import dev.lanternfish.net.Peer;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,6 +34,7 @@ final class Control extends FakeCluster {
   private final Timeline time;
   private final Network network;
   private final Set<List<Object>> unreachable = new HashSet<>();
+  private final Map<Peer, Long> complainedOfAt = new HashMap<>();
   private final Map<String, ShardAssignment> assignments = new HashMap<>();
 
   Control(Timeline time, Network network) {
@@ -48,7 +50,7 @@ final class Control extends FakeCluster {
   @Override
   public void changed() {
     assignments.clear();
-    List<Peer> workers = activeWorkers().stream().map(Member::peer).toList();
+    List<Peer> workers = activeWorkers().stream().map(Member::peer).sorted(Comparator.comparing(peer -> complainedOfAt.getOrDefault(peer, 0L))).toList();
     for (String gateway : quotas.keySet()) {
       List<Peer> able = workers.stream().filter(peer -> reaches(peer, gateway)).toList();
       if (!workers.isEmpty() && !dropped.contains(gateway)) {
@@ -72,6 +74,14 @@ final class Control extends FakeCluster {
   @Override
   protected Optional<ShardAssignment> assignment(String gateway) {
     return Optional.ofNullable(assignments.get(gateway));
+  }
+
+  @Override
+  protected void complainOf(Peer owner) {
+    if (activeWorkers().size() > mostOwners) {
+      complainedOfAt.put(owner, time.now());
+      time.after(NEWS_DELAY, this::changed);
+    }
   }
 
   @Override

@@ -132,7 +132,6 @@ class WaitsTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z2033")
   void anotherWorkerTakesOverFromAnOnlyOwnerThatAJobCannotReach() {
     start(2, new Quota(100, 0, 0, 0));
     world.control.mostOwners = 1;

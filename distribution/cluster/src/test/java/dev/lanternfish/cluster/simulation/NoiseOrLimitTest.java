@@ -1,0 +1,96 @@
+package dev.lanternfish.cluster.simulation;
+
+import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
+import static dev.lanternfish.cluster.protocol.Timing.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.cluster.leader.OwnerCount;
+import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
+import dev.lanternfish.knownbugs.KnownBug;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Tells refusals at any rate from a limit, on many seeds, since one can pass by luck. */
+class NoiseOrLimitTest {
+  private static final int SEEDS = 6;
+  private static final int MEASURED_SECONDS = 180;
+
+  private record Result(long seed, double sentPerSecond, double refusedShare) {}
+
+  @ParameterizedTest
+  @CsvSource({"200, 0.95", "50, 0.9", "10, 0.9", "50, 0.5", "50, 0.25", "5, 0.1"})
+  void noiseLeavesMuchOfTheQuotaInUse(long quota, double share) {
+    assertThat(results(quota, 1, world -> world.gateway.refuseAtRandom(share)))
+        .allMatch(each -> each.sentPerSecond() > quota / 2.0);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 0, 1, false", "20, 0, 1, true", "50, 0.5, 25, false", "100, 0.9, 10, true"})
+  void aLimitIsFoundWhateverCameBefore(long quota, double noise, long limit, boolean counts) {
+    Consumer<World> noiseThenLimit =
+        world -> {
+          world.gateway.refuseAtRandom(noise);
+          world.time.runFor(180 * SECOND);
+          world.gateway.refuseAtRandom(0);
+          world.gateway.limit(limit, counts);
+        };
+    assertThat(results(quota, 1, noiseThenLimit))
+        .allMatch(each -> each.refusedShare() < 0.1 && each.sentPerSecond() > 0.8 * limit);
+  }
+
+  @Test
+  void aLimitIsFoundAmidNoise() {
+    Consumer<World> both =
+        world -> {
+          world.gateway.refuseAtRandom(0.5);
+          world.gateway.limit(50, false);
+        };
+    assertThat(results(300, 1, both))
+        .allMatch(each -> each.sentPerSecond() > 25 && each.sentPerSecond() < 100);
+  }
+
+  @Test
+  void aNoisyGatewayThatShutsIsLeftAlone() {
+    Consumer<World> shutting =
+        world -> {
+          world.gateway.refuseAtRandom(0.9);
+          world.time.runFor(180 * SECOND);
+          world.gateway.limit(0, false);
+        };
+    assertThat(results(100, 1, shutting)).allMatch(each -> each.sentPerSecond() < 2);
+  }
+
+  @Test
+  @KnownBug("Z3600")
+  void severalOwnersKeepToALimitOfOneRequestASecond() {
+    assertThat(results(2000, 4, world -> world.gateway.limit(1, false)))
+        .allMatch(each -> each.refusedShare() < 0.1);
+  }
+
+  @Test
+  @KnownBug("Z3601")
+  void aLimitUnderOneRequestASecondIsFound() {
+    assertThat(results(20, 1, world -> world.gateway.takeOneEvery(3)))
+        .allMatch(each -> each.refusedShare() < 0.2);
+  }
+
+  private static List<Result> results(long quota, int workers, Consumer<World> trouble) {
+    return LongStream.range(0, SEEDS).mapToObj(seed -> run(seed, quota, workers, trouble)).toList();
+  }
+
+  private static Result run(long seed, long quota, int workers, Consumer<World> trouble) {
+    var world = new World(seed, Bug.NONE, OwnerCount.DEFAULT, Scenario.perSecond(quota));
+    world.start(1, workers);
+    Sender.install(world, () -> 100, MILLISECOND);
+    world.time.runFor(8 * SECOND);
+    trouble.accept(world);
+    world.time.runFor(2 * MEASURED_SECONDS * SECOND);
+    List<Arrival> sent = world.gateway.inLast(MEASURED_SECONDS * SECOND);
+    double refused = sent.stream().filter(Arrival::refused).count();
+    return new Result(seed, sent.size() / (double) MEASURED_SECONDS, refused / sent.size());
+  }
+}
