@@ -3,7 +3,6 @@ package dev.lanternfish.cluster;
 import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.core.model.Route;
 import dev.lanternfish.net.Peer;
-import dev.lanternfish.net.Peer;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

@@ -162,7 +162,10 @@ final class Backoff {
   private void reviewLightNoise(Traffic traffic) {
     noise.doubtIfExceeded(traffic);
     if (spell != null && rate < ceiling) {
-      spell.lightNoise(traffic).filter(seen -> noise.share() < seen.share() / 2).ifPresent(noise::relearn);
+      spell
+          .lightNoise(traffic)
+          .filter(seen -> noise.share() < seen.share() / 2)
+          .ifPresent(noise::relearn);
     }
   }
 
@@ -179,7 +182,8 @@ final class Backoff {
   private void countRuns(Refusals second) {
     acceptedInARow = second.refused() > 0 ? 0 : acceptedInARow + second.sent();
     refusedInARow = second.accepted() > 0 ? 0 : refusedInARow + second.refused();
-    refusedLately = second.sent() > 0 && second.share() < HEAVY_SHARE ? 0 : refusedLately + second.refused();
+    refusedLately =
+        second.sent() > 0 && second.share() < HEAVY_SHARE ? 0 : refusedLately + second.refused();
     idleSeconds = second.sent() > 0 ? 0 : idleSeconds + 1;
   }
 
@@ -220,7 +224,9 @@ final class Backoff {
     // A few refusals in light traffic say little about the limit, so they at most halve the rate.
     double allowed = Math.min(Math.min(rate, quotaRate), 100 + 16 * recentPeak);
     double least = Math.max(LEAST_RATE, (heavy ? traffic.sentPerSecond() : allowed) / 2);
-    boolean shut = traffic.refusedShare() >= SHUT_SHARE && Math.max(refusedInARow, traffic.refused()) >= SHUT_COUNT;
+    boolean shut =
+        traffic.refusedShare() >= SHUT_SHARE
+            && Math.max(refusedInARow, traffic.refused()) >= SHUT_COUNT;
     boolean wasTry = rate > ceiling && lastGoodRate > 0 && !shut;
     // A few refusals may come from a burst in a second that was slow for other reasons.
     boolean few = traffic.refused() < HEAVY_COUNT || traffic.refusedShare() < FEW_SHARE;
@@ -234,9 +240,7 @@ final class Backoff {
     climb = shut ? FASTEST_CLIMB : FIRST_CLIMB;
     double longestRest = LONGEST_REST_SECONDS * Math.clamp(LOW_RATE / rate, 1, LOW_RATE);
     restSeconds =
-        wasTry
-            ? (int) Math.min(longestRest, REQUESTS_PER_REFUSAL * traffic.refused() / rate)
-            : 0;
+        wasTry ? (int) Math.min(longestRest, REQUESTS_PER_REFUSAL * traffic.refused() / rate) : 0;
     lastGoodRate = 0;
     recentPeak = 0;
     settling = true;

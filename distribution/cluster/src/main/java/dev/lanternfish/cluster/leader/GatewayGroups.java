@@ -58,10 +58,10 @@ final class GatewayGroups {
         needs.add(each.need(requireNonNull(quotas.byGateway().get(each.gateway))));
       }
       int count = ownerCount.of(needs);
-      List<Candidate> able = workers.stream().filter(each -> !dealtOut.contains(each.peer())).toList();
+      List<Candidate> able =
+          workers.stream().filter(each -> !dealtOut.contains(each.peer())).toList();
       dealtOut.addAll(Complaints.dealtOut(able, count, now));
-      List<Peer> owners =
-          choice.choose(count, workers, dealtOut, !busy.isEmpty(), now);
+      List<Peer> owners = choice.choose(count, workers, dealtOut, !busy.isEmpty(), now);
       group.forEach(each -> each.assign(owners, choice.standIns()));
     }
   }

@@ -3,8 +3,8 @@ package dev.lanternfish.cluster.leader;
 import java.util.Optional;
 
 /**
- * The traffic since refusals began to cut the rate. A limit stops refusing once the rate is under what
- * it has accepted, and a gateway that is shut accepts nothing. Anything else may be noise.
+ * The traffic since refusals began to cut the rate. A limit stops refusing once the rate is under
+ * what it has accepted, and a gateway that is shut accepts nothing. Anything else may be noise.
  */
 final class RefusalSpell {
   private static final double UNDER_ACCEPTED = 0.9;

@@ -75,7 +75,8 @@ final class Roster {
       changes++;
     }
     for (Peer owner : beat.complaints()) {
-      if (byName.get(owner.name()) instanceof Entry accused && accused.member.peer().equals(owner)) {
+      if (byName.get(owner.name()) instanceof Entry accused
+          && accused.member.peer().equals(owner)) {
         accused.complainedOfAt = now;
         changes++;
       }
@@ -135,7 +136,10 @@ final class Roster {
   List<OwnerChoice.Candidate> candidates() {
     return byName.values().stream()
         .filter(entry -> slowWorkers.judged(entry.member).isActiveWorker())
-        .map(e -> new OwnerChoice.Candidate(e.member.peer(), e.since, e.unreachable, e.complainedOfAt))
+        .map(
+            e ->
+                new OwnerChoice.Candidate(
+                    e.member.peer(), e.since, e.unreachable, e.complainedOfAt))
         .toList();
   }
 

@@ -4,8 +4,8 @@ import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 
 /**
  * The round trip that a permit is credited with: what the administrator vouches for, unless a proof
- * of delivery has come sooner since. Nothing until several have been timed one after
- * another: a cut or a pause lengthens all the trips that are under way together.
+ * of delivery has come sooner since. Nothing until several have been timed one after another: a cut
+ * or a pause lengthens all the trips that are under way together.
  */
 final class RoundTrips {
   private static final int LEAST_TIMED = 16;

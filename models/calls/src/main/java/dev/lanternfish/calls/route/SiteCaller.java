@@ -19,13 +19,13 @@ import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Peer;
-import java.util.HashSet;
-import java.util.Set;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -224,7 +224,9 @@ final class SiteCaller implements Lane.Client {
       stall(gateway, "no worker is available to call it");
       if (now - stalledSince >= COMPLAIN_AFTER) {
         // One at a time, or a node that reaches nobody would have every owner replaced at once.
-        services.owners().dealtTo(gateway).stream().findFirst().ifPresent(services.owners()::complainOf);
+        services.owners().dealtTo(gateway).stream()
+            .findFirst()
+            .ifPresent(services.owners()::complainOf);
       }
     }
   }

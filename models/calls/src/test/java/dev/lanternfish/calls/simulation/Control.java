@@ -50,7 +50,11 @@ final class Control extends FakeCluster {
   @Override
   public void changed() {
     assignments.clear();
-    List<Peer> workers = activeWorkers().stream().map(Member::peer).sorted(Comparator.comparing(peer -> complainedOfAt.getOrDefault(peer, 0L))).toList();
+    List<Peer> workers =
+        activeWorkers().stream()
+            .map(Member::peer)
+            .sorted(Comparator.comparing(peer -> complainedOfAt.getOrDefault(peer, 0L)))
+            .toList();
     for (String gateway : quotas.keySet()) {
       List<Peer> able = workers.stream().filter(peer -> reaches(peer, gateway)).toList();
       if (!workers.isEmpty() && !dropped.contains(gateway)) {

@@ -7,7 +7,6 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -126,7 +125,10 @@ class WaitsTest extends Simulated {
     Run job = world.job(rows("row", 50)).start();
     world.time.run(30);
 
-    assertThat(job.ledger.waitingFor().orElseThrow()).contains("no worker is available");
+    for (int second = 0; second < 30; second++) {
+      assertThat(job.ledger.waitingFor().orElseThrow()).contains("no worker is available");
+      world.time.run(1);
+    }
     world.addWorker();
     job.finish().assertRight();
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.execution;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.io.Closer;
@@ -24,7 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two workers that still reach the coordinator, while a proxy between them passes nothing on. */
-@Timeout(120)
+@Timeout(270)
 class StalledLinkTest {
   /** Each worker's name leads the other worker to the proxy, and all others straight to it. */
   private static final class Proxied implements Hosts, AutoCloseable {
@@ -107,7 +108,7 @@ class StalledLinkTest {
   }
 
   @Test
-  void aJobKeepsSayingWhyItWaits(@TempDir Path directory) throws Exception {
+  void aJobSaysWhyItWaitsAndThenCommits(@TempDir Path directory) throws Exception {
     try (FakeModel model = FakeModel.start(Map.of("median", "5ms", "tail_share", 0));
         Proxied link = new Proxied(directory);
         ScratchCluster scratch = new ScratchCluster(Map.of(), link);
@@ -135,10 +136,14 @@ class StalledLinkTest {
 
       link.cut = true;
 
-      await("a reason that lasts")
-          .during(Duration.ofSeconds(12))
+      await("a reason")
           .atMost(Duration.ofSeconds(35))
           .until(() -> sql.number("SELECT count(waiting_for) FROM system.jobs") == 1);
+      await("the commit")
+          .atMost(Duration.ofSeconds(150))
+          .until(
+              () -> sql.number("SELECT count(*) FROM system.jobs WHERE state = 'committed'") == 1);
+      assertThat(sql.number("SELECT count(DISTINCT body) FROM j")).isEqualTo(2000);
     }
   }
 }
