@@ -31,3 +31,5 @@ and [cannot read while the store answers no write](Z3640-stopped-coordinator-hol
 A client that hangs up on a *live* coordinator after the commit point can still look before the commit ends, as in PostgreSQL. Its statement is in `system.queries` until then.
 
 The old expected failure used two bare `Catalog` objects that know nothing of each other, which only a write for each read could satisfy. Its replacement has the same steps on two coordinators, and was seen to fail without the fix.
+
+An independent tester (a model) tried the fix, and found the changed test sound. It asked for cases of a full store and of jobs, which were added, and of a frozen peer, which only its own script has.

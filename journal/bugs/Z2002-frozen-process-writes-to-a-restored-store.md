@@ -24,3 +24,5 @@ A restore removes empty folders, for an operator who deleted only the files. NFS
 
 **Cost.** On S3, a restored store's keys are longer, and policies that name its subfolders must follow. A node's start makes one more GET and one listing. In a directory, a write makes two more `stat` calls.
 The first test failed before the fix. `RestoreInPlaceTest` sends a late delete and a late overwrite for every file of two generations, and was written with the fix.
+
+An independent tester (a model) tried the fix, and found the changed test sound. Restores in place survived frozen nodes and a late write of the head. No test freezes a node between its check and its delete.

@@ -23,3 +23,5 @@ So the rule is part of taking up a version, in `LogReader`, and adds no entry.
 **Cost.** None on the usual path. Two more PUTs at a coordinator's start, after a lost reply, and for each version whose notice a coordinator misses. That coordinator cannot read on until the store takes them.
 
 The old expected failure put back heads whose writes had been acknowledged, which no reader could survive. Its replacements undo only cut writes. The first was seen to fail.
+
+An independent tester (a model) tried the fix, and found the changed test sound. It asked for a case with the notice, which was added. It did not stage the three faults.

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 import com.google.common.base.Splitter;
 import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.calls.answers.CacheNamespace;
-import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.calls.answers.Succession;
 import dev.lanternfish.calls.flight.VectorSpace;
 import dev.lanternfish.catalog.CatalogView;
@@ -103,10 +102,10 @@ public final class StoreLayout implements BackupLayout {
         new Succession(
             store,
             turnover.backup(),
-            // Older releases deleted an answer by the expiry that it was written with.
-            turnover.upgraded()
-                ? Lifetimes.AS_WRITTEN
-                : Erasures.lifetimes(new CatalogView(turnover.catalog())),
+            Erasures.lifetimes(
+                new CatalogView(turnover.catalog()),
+                // Older releases deleted an answer by the expiry that it was written with.
+                model -> !turnover.upgraded() || model.lifetime() != null),
             turnover.earlier(),
             turnover.sound(),
             turnover.damaged());

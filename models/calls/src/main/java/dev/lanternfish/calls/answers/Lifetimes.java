@@ -11,7 +11,7 @@ public record Lifetimes(Map<Long, AnswerLifetime> byNamespace) {
   public static final Method<Boolean, Lifetimes> GET =
       new Method<>("answers.lifetimes", Boolean.class, Lifetimes.class, Duration.ofSeconds(10));
 
-  public static final Lifetimes AS_WRITTEN = new Lifetimes(Map.of());
+  static final Lifetimes AS_WRITTEN = new Lifetimes(Map.of());
 
   /** Empty if no leader answers. Blocks. */
   static Optional<Lifetimes> fetch(AnswerStore.Node node) {

@@ -5,11 +5,13 @@ import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.ModelEntry;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -46,8 +48,14 @@ public final class Erasures {
 
   /** When the answers of the models in use may be deleted for their age. */
   public static Lifetimes lifetimes(CatalogView catalog) {
+    return lifetimes(catalog, _ -> true);
+  }
+
+  /** The same for some models. The others' answers have the expiry that they were written with. */
+  public static Lifetimes lifetimes(CatalogView catalog, Predicate<ModelEntry> models) {
     return new Lifetimes(
         catalog.list(Keyspace.MODELS).stream()
+            .filter(models)
             .collect(
                 Collectors.toMap(
                     model -> CacheNamespace.of(model.resolve(catalog)).id(),

@@ -26,7 +26,7 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class LostCoordinatorTest {
   private final CompletableFuture<Map.Entry<String, byte[]>> onItsWay = new CompletableFuture<>();
-  private volatile boolean takesNoWrite;
+  private volatile StoreException refusal;
 
   private final InMemoryStore store =
       new InMemoryStore() {
@@ -36,8 +36,8 @@ class LostCoordinatorTest {
             onItsWay.complete(Map.entry(key, content));
             throw StoreException.refused(SqlState.IO_ERROR, "the writer has died", null);
           }
-          if (takesNoWrite && key.startsWith("catalog/")) {
-            throw StoreException.unclear("503", null);
+          if (refusal instanceof StoreException refused && key.startsWith("catalog/")) {
+            throw refused;
           }
           return super.putIfAbsent(key, content);
         }
@@ -122,11 +122,24 @@ class LostCoordinatorTest {
     second.run("DROP SCHEMA IF EXISTS absent");
     second.coordinator.close();
     second.stopAnswering();
-    takesNoWrite = true;
+    refusal = StoreException.unclear("503", null);
     try {
       assertThatCode(() -> first.run("DROP SCHEMA IF EXISTS absent")).doesNotThrowAnyException();
     } finally {
-      takesNoWrite = false;
+      refusal = null;
+    }
+  }
+
+  @Test
+  void aFullStoreIsReadThoughACoordinatorHasDied() {
+    first.lead(second);
+    first.run("DROP SCHEMA IF EXISTS absent");
+    second.stopAnswering();
+    refusal = StoreException.refused(SqlState.DISK_FULL, "full", null);
+    try {
+      assertThatCode(() -> first.run("DROP SCHEMA IF EXISTS absent")).doesNotThrowAnyException();
+    } finally {
+      refusal = null;
     }
   }
 

@@ -245,6 +245,19 @@ class LogSafetyTest {
   }
 
   @Test
+  void aReaderWritesTheHeadsAgainUnlessItsWriterHasSaidThatTheyLast() {
+    increment(catalog, 1);
+    var raised = store.cell(Heads.MAIN);
+    Catalog told = new Catalog(store);
+    told.writePriority().hear(new WritePriority.Notice(UUID.randomUUID(), true, 1));
+
+    assertThat(count(told.snapshot())).isOne();
+    assertThat(store.cell(Heads.MAIN)).isEqualTo(raised);
+    assertThat(countOnANewNode()).isOne();
+    assertThat(store.cell(Heads.MAIN)).isNotEqualTo(raised);
+  }
+
+  @Test
   void aReadGoesOnToTheCopyThatWasDeniedAtFirst() {
     increment(catalog, 1);
     byte[] stale = store.get(Heads.MAIN).orElseThrow();

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.hash.HashCode;
@@ -15,6 +16,7 @@ import dev.lanternfish.acceptance.coordinator.SqlAssertions;
 import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.calls.answers.SyntheticAnswers;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.engine.job.JobRestore;
 import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.server.StoreLayout;
@@ -25,6 +27,7 @@ import dev.lanternfish.store.RacingCheck;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.backup.Backup;
 import dev.lanternfish.tables.backup.BackupLayout;
 import dev.lanternfish.tables.backup.Restore;
@@ -195,6 +198,22 @@ class BackupFaultsTest {
           new BackupLayout.Turnover(backup, catalog, upgraded, gone, gone, Set.of(), Set.of());
       assertThat(StoreLayout.CURRENT.unaccountedFor(store, turnover)).hasSize(upgraded ? 0 : 1);
     }
+
+    // Only this release records a lifetime, when cache_ttl is changed.
+    Change recorded = Change.NONE;
+    for (var model : catalog.list("model/", ObjectNode.class).entrySet()) {
+      recorded =
+          recorded.put(
+              "model/" + model.getKey(),
+              model
+                  .getValue()
+                  .deepCopy()
+                  .putPOJO("lifetime", AnswerLifetime.of(Duration.ofDays(90))));
+    }
+    var raised =
+        new BackupLayout.Turnover(
+            backup, catalog.with(recorded), true, gone, gone, Set.of(), Set.of());
+    assertThat(StoreLayout.CURRENT.unaccountedFor(store, raised)).isEqualTo(gone);
   }
 
   /** As the joining of a series and a restore do. */
