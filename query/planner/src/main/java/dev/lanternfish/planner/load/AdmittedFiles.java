@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -53,7 +54,8 @@ public final class AdmittedFiles {
 
   /** Whether {@link #find} needs a model's answers, which the statement should then buy first. */
   public boolean needsAnswers() {
-    return outcome.has(Trait.ANSWER);
+    return Stream.concat(readings.giving().stream(), readings.adding().stream())
+        .anyMatch(route -> new Trial(route, files, Trial.Kind.ALL).asksAModel());
   }
 
   /** The tags of the files that count as loaded. */

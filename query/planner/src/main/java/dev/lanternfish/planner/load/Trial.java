@@ -135,6 +135,11 @@ final class Trial {
     return passesAll() ? Influence.NONE : new Influences(files).ofRows(rows(node -> node).rel());
   }
 
+  boolean asksAModel() {
+    return !passesAll()
+        && new Influences(files).ofRows(rows(this::withoutDraws).rel()).has(Trait.ANSWER);
+  }
+
   /** The tag of each file that passes. */
   Query query() {
     Trail.Traced rows = rows(this::withoutDraws);

@@ -341,4 +341,17 @@ class FilteredLoadsTest {
     sql.run("SET statement_timeout = '120s'");
     assertThat(load("JOIN wide a USING (id, day) JOIN wide b USING (id, day)")).containsExactly(1);
   }
+
+  @Test
+  void aRefusalThatNeedsNoAnswerBuysNone() throws Exception {
+    arriveDays(1, 2);
+    sql.run("SET model_cache = off");
+    long before = cluster.gateway().stats().arrivals;
+    assertFails(
+        sql,
+        over(
+            "INSERT INTO t SELECT id FROM (SELECT *, max(day) OVER () m FROM n WHERE ai_summarize('row ' || id) <> '') x WHERE day < m"),
+        "0A000");
+    assertThat(cluster.gateway().stats().arrivals).isEqualTo(before);
+  }
 }
