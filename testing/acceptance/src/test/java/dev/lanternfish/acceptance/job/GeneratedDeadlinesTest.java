@@ -34,7 +34,7 @@ class GeneratedDeadlinesTest {
           "SELECT * FROM (%s) t WHERE ai_filter(body, 'Urgent?')",
           "SELECT * FROM (%s) t WHERE id %% 2 = 0 OR ai_filter(body, 'Polite?')");
 
-  /** These may take a second relation. */
+  /** These may take a second relation. None stops calls early, as a LIMIT or an EXISTS does: such jobs send no batch, and their calls vary with timing. */
   private static final List<String> OPERATORS =
       List.of(
           "SELECT t.id, t.body || u.body AS body FROM (%s) t JOIN (%s) u ON t.id = u.id",
@@ -45,7 +45,7 @@ class GeneratedDeadlinesTest {
           "SELECT * FROM (%s) t WHERE body NOT IN (SELECT body FROM (%s) u)",
           "SELECT * FROM (%s) t UNION ALL SELECT * FROM (%s) u",
           "SELECT * FROM (%s) t INTERSECT SELECT * FROM (%s) u",
-          "SELECT * FROM (%s) t WHERE (SELECT count(*) FROM (%s) u) > 0",
+          "SELECT * FROM (%s) t WHERE (SELECT sum(id) FROM (%s) u) > 0",
           "SELECT id %% 9 AS id, max(body) AS body FROM (%s) t GROUP BY 1",
           "SELECT id, lag(body, 1, '-') OVER (ORDER BY id, body) AS body FROM (%s) t");
 
