@@ -11,6 +11,7 @@ import dev.lanternfish.plan.Project;
 import dev.lanternfish.plan.RemoteSource;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.Window;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
@@ -19,8 +20,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /**
- * Leaves out the surveys of calls that the plan would never make, because they feed a join whose
- * other side has no rows.
+ * Leaves out the surveys of calls that the plan would never make, because they feed or follow a
+ * join whose other side has no rows.
  */
 public final class NeededSurveys {
   private final DistributedPlan plan;
@@ -42,8 +43,26 @@ public final class NeededSurveys {
     walk.visit(plan.root(), plan.root().root());
     return IntStream.range(0, round.surveys().size())
         .filter(i -> walk.reached.contains(round.calls().get(i)))
+        .filter(i -> !isKnownEmpty(round.calls().get(i)))
         .mapToObj(round.surveys()::get)
         .toList();
+  }
+
+  private boolean isKnownEmpty(PlanNode node) {
+    return switch (node) {
+      case Join join ->
+          !hasRows.getOrDefault(join, true)
+              || switch (join.kind()) {
+                case RIGHT, FULL, RIGHT_ANTI -> false;
+                default -> isKnownEmpty(join.left());
+              }
+              || (!join.keepsUnmatchedLeft() && isKnownEmpty(join.right()));
+      case RemoteSource source ->
+          source.fragments().stream().allMatch(id -> isKnownEmpty(plan.fragments().get(id).root()));
+      case PlanNode.SameColumns _, Project _, ModelCall _, Window _ ->
+          isKnownEmpty(node.inputs().getFirst());
+      default -> false;
+    };
   }
 
   private final class Walk {

@@ -34,7 +34,10 @@ class GeneratedDeadlinesTest {
           "SELECT * FROM (%s) t WHERE ai_filter(body, 'Urgent?')",
           "SELECT * FROM (%s) t WHERE id %% 2 = 0 OR ai_filter(body, 'Polite?')");
 
-  /** These may take a second relation. None stops calls early, as a LIMIT or an EXISTS does: such jobs send no batch, and their calls vary with timing. */
+  /**
+   * These may take a second relation. None stops calls early, as a LIMIT or an EXISTS does: such
+   * jobs send no batch, and their calls vary with timing.
+   */
   private static final List<String> OPERATORS =
       List.of(
           "SELECT t.id, t.body || u.body AS body FROM (%s) t JOIN (%s) u ON t.id = u.id",
