@@ -75,7 +75,7 @@ record FirstPartners(Rel replaced, Rel.Join join, long count) {
     };
   }
 
-  private static boolean hasKey(Rel.Join join) {
+  static boolean hasKey(Rel.Join join) {
     return Logic.conjuncts(join.condition()).stream()
         .anyMatch(
             test ->

@@ -120,6 +120,7 @@ final class StreamedLists {
   /** Most lists of unknown length are short, and not worth bringing a large table to one node. */
   private boolean holdsLeft(Rel.Join join) {
     return REVERSIBLE.contains(join.kind())
+        && (join.kind() == JoinKind.INNER || FirstPartners.hasKey(join))
         && bytes(join.right()) > Math.max(Estimate.MAX_HELD_BYTES, bytes(join.left()));
   }
 

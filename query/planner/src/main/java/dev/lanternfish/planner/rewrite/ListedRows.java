@@ -17,6 +17,7 @@ public final class ListedRows {
   public static final double MOST_SORTED_ROWS = 10_000_000;
 
   private static final double SHORT_LIST_ROWS = 10;
+  private static final double TABLE_PARTNERS = 2;
 
   private ListedRows() {}
 
@@ -42,7 +43,7 @@ public final class ListedRows {
     return !inOrder
         && !limit.keepsAll()
         && Rels.order(rows).isEmpty()
-        && (isShort(rows) || canStream(rows));
+        && (isShort(rows) || (canStream(rows) && ties(rows) <= MOST_SORTED_ROWS));
   }
 
   /** Whether a LIMIT above a join takes the rows in the order of its left side. */
@@ -78,6 +79,25 @@ public final class ListedRows {
       case Rel.Unary unary when Rels.keepsOrder(unary) || unary instanceof Rel.Window ->
           canStream(unary.input());
       default -> false;
+    };
+  }
+
+  /** How many rows are sorted together once a join has repeated a row of the leading list. */
+  private static double ties(Rel rel) {
+    double before =
+        Rels.inputs(rel).stream().limit(1).mapToDouble(ListedRows::ties).max().orElse(1);
+    return switch (rel) {
+      case Rel.Join join
+          when before == 1 && (Rels.hasAtMostOneRow(join.left()) || Rels.isLateral(join)) ->
+          1;
+      case Rel.Join join ->
+          before
+              * (startsWithList(join.right())
+                  ? length(join.right())
+                  : Math.min(length(join.right()), TABLE_PARTNERS));
+      case Rel.Generate generate when before > 1 ->
+          before * length(Rels.withInput(generate, Rel.ONE_ROW));
+      default -> before;
     };
   }
 

@@ -224,6 +224,18 @@ class ListOrderTest {
     assertGives("SELECT array_agg(n ORDER BY n) FROM (%s) s", query, 3, 5);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "* FROM @ a, @ b, @ c, @ d",
+        "* FROM @ a, @ b, generate_series(a, 9000000000000000) c",
+        "a, b, generate_series(1, 9000000000000000) FROM @ a, @ b"
+      })
+  void aLimitStopsAProductOfSeries(String query) throws Exception {
+    assertThat(sql.rows("SELECT " + query.replace("@", "generate_series(1, 5000)") + " LIMIT 3"))
+        .hasSize(3);
+  }
+
   private static String unusedOf(String bounds) {
     return "SELECT n FROM generate_series(%s) n WHERE NOT EXISTS (SELECT FROM ids WHERE id < 3 AND hash = n::text) LIMIT 3"
         .formatted(bounds);
