@@ -72,6 +72,10 @@ public final class S3Store implements ObjectStore {
   private static final int INSUFFICIENT_STORAGE = 507;
 
   private final S3Client client;
+
+  /** Null for the cluster's own store, whose requests {@link WatchedStore} paces. */
+  private final @Nullable StoreGate gate;
+
   private final String bucket;
   private final String prefix;
   private final @Nullable URI endpoint;
@@ -79,17 +83,26 @@ public final class S3Store implements ObjectStore {
 
   /** Takes a prefix that is empty or ends with a slash. Makes no request. */
   public S3Store(String bucket, String prefix, S3Settings settings) {
-    this(bucket, prefix, settings, client(settings));
+    this(bucket, prefix, settings, client(settings), null);
   }
 
-  private S3Store(String bucket, String prefix, S3Settings settings, S3Client client) {
+  private S3Store(
+      String bucket,
+      String prefix,
+      S3Settings settings,
+      S3Client client,
+      @Nullable StoreGate gate) {
+    this.gate = gate;
     this.bucket = bucket;
     this.prefix = prefix;
     this.endpoint = settings.endpoint();
     this.client = client;
   }
 
-  /** One whose connections and timers belong to the process, so that it needs no closing. */
+  /**
+   * One whose connections and timers belong to the process, so that it needs no closing. Large
+   * statements yield it while it is busy, since its servers may be the store's too.
+   */
   public static S3Store onSharedConnections(String bucket, S3Settings settings) {
     S3ClientBuilder builder = builder(settings).httpClient(Shared.HTTP);
     builder.overrideConfiguration(
@@ -103,7 +116,8 @@ public final class S3Store implements ObjectStore {
         settings,
         settings.keySource() instanceof S3Settings.KeySource keys
             ? new RenewingClient(client, keys)
-            : client);
+            : client,
+        new StoreGate());
   }
 
   private static final class Shared {
@@ -406,6 +420,14 @@ public final class S3Store implements ObjectStore {
     return new Reader() {
       @Override
       public void readFully(long position, byte[] buffer, int offset, int length) {
+        if (gate == null) {
+          read(position, buffer, offset, length);
+        } else {
+          gate.pass(StoreGate.Kind.READ, length, () -> read(position, buffer, offset, length));
+        }
+      }
+
+      private void read(long position, byte[] buffer, int offset, int length) {
         if (length > 0
             && !ifPresent(key, () -> readRange(key, position, buffer, offset, length))
                 .orElseThrow(() -> StoreException.missing(uri(key)))) {

@@ -18,14 +18,15 @@ import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a node's large statements yield a busy store. Their requests take turns by a {@link
- * FairQueue}, within an {@link AdaptiveLimit}. Those of small statements, and those with no {@link
- * Requester}, such as the catalog's, never wait. See journal/sharing-the-store.md.
+ * FairQueue}, within an {@link AdaptiveLimit}. Those of small statements never wait, and those with
+ * no {@link Requester} only beyond a fixed number. See journal/sharing-the-store.md.
  */
 final class StoreGate {
   enum Kind {
@@ -102,6 +103,9 @@ final class StoreGate {
   /** Each user, once for each of their statements that has a request open. */
   private final Multiset<String> users = HashMultiset.create();
 
+  /** For requests without a statement, such as a planner's or an index build's. */
+  private final Semaphore unowned = new Semaphore(AdaptiveLimit.MOST / 2, true);
+
   private int inFlight;
   private int sharedSlotsTaken;
   private boolean jobsSlotTaken;
@@ -137,7 +141,24 @@ final class StoreGate {
 
   /** Makes a request on this thread, when its turn comes. */
   void pass(Kind kind, long bytes, Runnable request) {
-    Requester requester = Requester.current().orElse(null);
+    if (Requester.current().orElse(null) instanceof Requester requester) {
+      pass(requester, kind, bytes, request);
+      return;
+    }
+    try {
+      unowned.acquire();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw StoreException.unclear("a request to the store was interrupted", e);
+    }
+    try {
+      pass(null, kind, bytes, request);
+    } finally {
+      unowned.release();
+    }
+  }
+
+  private void pass(@Nullable Requester requester, Kind kind, long bytes, Runnable request) {
     Turn turn = ask(requester == null ? null : requester.statement(), bytes);
     long start = nanos.getAsLong();
     Kind outcome = Kind.OTHER;

@@ -8,7 +8,6 @@ import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.Requester;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.statement.Workload;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.StoreGate.Kind;
 import dev.lanternfish.store.StoreGate.Turn;
 import java.time.Duration;
@@ -144,7 +143,6 @@ class StoreGateTest {
 
   /** Index builds and VACUUM make such requests. */
   @Test
-  @KnownBug("Z2030")
   void requestsWithoutAStatementAreBoundedToo() {
     StoreGate gate = nodes(1).getFirst();
     var replies = new Semaphore(0);

@@ -1,11 +1,16 @@
 package dev.lanternfish.tables.outside;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.Requester;
+import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
@@ -14,9 +19,13 @@ import java.net.InetSocketAddress;
 import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -37,6 +46,7 @@ class ManyBucketsTest {
     server =
         HttpServer.create(
             new InetSocketAddress("127.0.0.1", 0), 0, "/", HttpHandlers.of(200, new Headers(), ""));
+    server.setExecutor(Thread::startVirtualThread);
     server.start();
     endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     settings =
@@ -108,5 +118,73 @@ class ManyBucketsTest {
         Json.MAPPER.createObjectNode(),
         false,
         false);
+  }
+
+  @Test
+  void aCrowdOfScansTakesTurnsAtABusyBucket() {
+    var busy = new CompletableFuture<Boolean>();
+    server.createContext(
+        "/busy",
+        exchange -> {
+          busy.join();
+          HttpHandlers.of(200, new Headers(), "x").handle(exchange);
+        });
+    var waiting = new AtomicInteger();
+    try (var locations = new Locations(new InMemoryStore(), settings);
+        var scans = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < 40; i++) {
+        var statement =
+            new StatementContext(
+                "q" + i, "", "ana", false, Instant.EPOCH, ZoneOffset.UTC, ModelSettings.DEFAULT);
+        var scan =
+            new Requester(
+                statement,
+                new CompletableFuture<>(),
+                wait -> {
+                  waiting.incrementAndGet();
+                  wait.run();
+                });
+        scans.execute(
+            () -> {
+              var _ =
+                  scan.call(
+                      () -> {
+                        locations.bucket("busy").open("file").readFully(0, new byte[1], 0, 1);
+                        return true;
+                      });
+            });
+      }
+      try {
+        await().atMost(Duration.ofMinutes(1)).until(() -> waiting.get() >= 20);
+      } finally {
+        busy.complete(true);
+      }
+    }
+  }
+
+  @Test
+  @KnownBug("Z2030")
+  void lookUpsAtABusyBucketAreBoundedToo() throws Exception {
+    int requests = 200;
+    var arrived = new CountDownLatch(requests);
+    var busy = new CompletableFuture<Boolean>();
+    server.createContext(
+        "/stalled",
+        exchange -> {
+          arrived.countDown();
+          busy.join();
+          HttpHandlers.of(404, new Headers(), "").handle(exchange);
+        });
+    try (var locations = new Locations(new InMemoryStore(), settings);
+        var planners = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (int i = 0; i < requests; i++) {
+        var _ = planners.submit(() -> locations.bucket("stalled").stat("file"));
+      }
+      try {
+        assertThat(arrived.await(1, TimeUnit.MINUTES)).as("all were sent at once").isFalse();
+      } finally {
+        busy.complete(true);
+      }
+    }
   }
 }
