@@ -106,7 +106,8 @@ public record StoppedByLimits(Rel plan, Estimator estimator) {
   private boolean isAffordable(Rel node, double calls) {
     return switch (node) {
       case Rel.Join join ->
-          estimator.of(join.right()).isWorthHolding(Rels.variables(join.right()), calls);
+          estimator.of(join.right()).isWorthHolding(Rels.variables(join.right()), calls)
+              && Demand.isWorthSorting(estimator.of(join.right()).rows(), calls);
       case Rel.TryCandidates tried -> Demand.isWorthSorting(estimator.of(tried).rows(), calls);
       default -> true;
     };

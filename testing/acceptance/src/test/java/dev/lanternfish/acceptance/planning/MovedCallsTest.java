@@ -454,6 +454,37 @@ class MovedCallsTest {
         "SELECT max(ai_complete(body)) OVER (ORDER BY id ROWS 2 PRECEDING) FROM many ORDER BY id DESC LIMIT 10");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"true", "ai_filter(body, 'Is it?')"})
+  void theListsOfAGroupUnderALimitHaveOneOrder(String condition) throws Exception {
+    String groups =
+        "SELECT array_agg(id) AS ids, array_agg(md5(body) || ai_complete(body)) AS answers FROM tickets WHERE %s GROUP BY team ORDER BY team LIMIT 3";
+
+    assertThat(
+            sql.rows(
+                "SELECT starts_with(answer, md5('ticket ' || id)) FROM (%s) g, unnest(ids, answers) u (id, answer)"
+                    .formatted(groups.formatted(condition))))
+        .hasSize(30)
+        .containsOnly(List.of("t"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"id", "id * 2"})
+  void aMaximumUnderALimitAsksOnlyAboutTheHighestRows(String value) throws Exception {
+    aLimitStopsCallsThroughGroupsAndSets(
+        "SELECT max(%s) FROM many WHERE ai_filter(body, 'Is it?') = (id > 5900) GROUP BY id %% 20 ORDER BY id %% 20 LIMIT 10"
+            .formatted(value));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 100})
+  void largeGroupsUnderALimitAreNotTriedRowByRow(int count) throws Exception {
+    String query =
+        "EXPLAIN SELECT count(*), sum(n), avg(n) FROM topics WHERE ai_filter('word ' || n / 4000, 'Is it?') GROUP BY n / 10000 ORDER BY n / 10000 LIMIT ";
+
+    assertThat(sql.rows(query + count).toString()).doesNotContain("Try candidates");
+  }
+
   @Test
   void aRowThatIsTriedManyTimesHasOneRandomAnswer() throws Exception {
     assertThat(
