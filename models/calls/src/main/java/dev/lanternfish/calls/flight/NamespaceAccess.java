@@ -20,7 +20,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One statement's use of one namespace: which answers it may take, and how it stores its own. */
-final class NamespaceAccess {
+final class NamespaceAccess implements PackVerdicts.Place {
 
   final CacheNamespace namespace;
   final Model model;
@@ -45,7 +45,7 @@ final class NamespaceAccess {
     this.share = share;
     this.model = model;
     namespace = CacheNamespace.of(model);
-    packVerdicts = new PackVerdicts(this, services.loop());
+    packVerdicts = new PackVerdicts(this, model.common() != null, services.loop());
 
     writer = ShardAssignment.hash(statement.id());
     long now = services.loop().epochMillis();
@@ -61,7 +61,8 @@ final class NamespaceAccess {
     neededUntilMillis = read.toEpochMilli();
   }
 
-  boolean isLarge() {
+  @Override
+public boolean isLarge() {
     return statement.workload().job() || share.isLarge();
   }
 
@@ -95,7 +96,8 @@ final class NamespaceAccess {
     return Math.min(model.answersSinceMillis(), startedAtMillis - GRACE_MILLIS);
   }
 
-  void lookUp(Lookup lookup) {
+  @Override
+public void lookUp(Lookup lookup) {
     services.storage().lookUp(namespace, lookup);
   }
 
@@ -114,7 +116,8 @@ final class NamespaceAccess {
   }
 
   /** A note is a record about answers, such as a failure, that is kept among them. */
-  void putNote(CallKey key, byte[] note) {
+  @Override
+public void putNote(CallKey key, byte[] note) {
     services
         .storage()
         .put(namespace, key, new Stored(services.loop().epochMillis(), expiry(), writer, note));

@@ -20,15 +20,27 @@ import org.jspecify.annotations.Nullable;
  */
 final class PackVerdicts {
   private static final long FRESH_NANOS = SECONDS.toNanos(10);
+private static final byte[] NOTE = {1};
 
   private record Verdict(@Nullable Stored failure, long learnedAt) {}
 
-  private final NamespaceAccess place;
+  /** The statement's way to the namespace. */
+  interface Place {
+    void lookUp(Lookup lookup);
+
+    void putNote(CallKey key, byte[] note);
+
+    boolean isLarge();
+  }
+
+  private final Place place;
+  private final boolean ofView;
   private final Loop loop;
   private final Map<Integer, Verdict> byCheck = new HashMap<>();
   private final Map<Integer, NoteLookup> lookups = new HashMap<>();
 
-  PackVerdicts(NamespaceAccess place, Loop loop) {
+  PackVerdicts(Place place, boolean ofView, Loop loop) {
+this.ofView = ofView;
     this.place = place;
     this.loop = loop;
   }
@@ -36,7 +48,7 @@ final class PackVerdicts {
   void failed(int check) {
     byCheck.remove(check);
     for (int shard = 0; shard < ShardAssignment.SHARDS; shard++) {
-      place.putNote(keyOf(check, shard), QuestionMarks.MARK);
+      place.putNote(keyOf(check, shard), NOTE);
     }
   }
 
@@ -51,7 +63,7 @@ final class PackVerdicts {
     return answer.packCheck() != 0
         && byCheck.get(answer.packCheck()) instanceof Verdict verdict
         && verdict.failure() instanceof Stored note
-        && (place.model.common() == null || note.writer() == answer.writer());
+        && (!ofView || note.writer() == answer.writer());
   }
 
   /** Tells the look-up that found the answer once more, when its verdict is known. */
