@@ -62,7 +62,7 @@ final class NamespaceAccess implements PackVerdicts.Place {
   }
 
   @Override
-public boolean isLarge() {
+  public boolean isLarge() {
     return statement.workload().job() || share.isLarge();
   }
 
@@ -97,7 +97,7 @@ public boolean isLarge() {
   }
 
   @Override
-public void lookUp(Lookup lookup) {
+  public void lookUp(Lookup lookup) {
     services.storage().lookUp(namespace, lookup);
   }
 
@@ -117,7 +117,7 @@ public void lookUp(Lookup lookup) {
 
   /** A note is a record about answers, such as a failure, that is kept among them. */
   @Override
-public void putNote(CallKey key, byte[] note) {
+  public void putNote(CallKey key, byte[] note) {
     services
         .storage()
         .put(namespace, key, new Stored(services.loop().epochMillis(), expiry(), writer, note));

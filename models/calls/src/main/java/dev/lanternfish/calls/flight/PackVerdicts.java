@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PackVerdicts {
   private static final long FRESH_NANOS = SECONDS.toNanos(10);
-private static final byte[] NOTE = {1};
+  private static final byte[] NOTE = {1};
 
   private record Verdict(@Nullable Stored failure, long learnedAt) {}
 
@@ -40,7 +40,7 @@ private static final byte[] NOTE = {1};
   private final Map<Integer, NoteLookup> lookups = new HashMap<>();
 
   PackVerdicts(Place place, boolean ofView, Loop loop) {
-this.ofView = ofView;
+    this.ofView = ofView;
     this.place = place;
     this.loop = loop;
   }

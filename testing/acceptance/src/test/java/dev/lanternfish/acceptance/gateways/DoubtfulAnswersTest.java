@@ -67,7 +67,7 @@ class DoubtfulAnswersTest {
 
   @Test
   void answersOfPacksThatLaterFailTheirCheckAreNotUsedAgain() throws Exception {
-    define("pack_rows = 8");
+    defineAudited("pack_rows = 8");
     sql.rows("SELECT count(%s) FROM generate_series(-2000, -1) i".formatted(CLASSIFY));
     gateway.client().configure(Map.of("share_swapped", 1, "safe_pack_rows", 1));
     sql.rows("SELECT count(%s) FROM generate_series(1, %d) i".formatted(CLASSIFY, ROWS));
@@ -77,7 +77,7 @@ class DoubtfulAnswersTest {
 
   @Test
   void everyAnswerOfAFailedCheckIsTakenBack() throws Exception {
-    define("pack_rows = 16");
+    defineAudited("pack_rows = 16");
     String earlier = "SELECT count(%s) FROM generate_series(-60000, -1) i".formatted(CLASSIFY);
     sql.rows(earlier);
     long requests = gateway.client().stats().arrivals;
@@ -356,6 +356,13 @@ class DoubtfulAnswersTest {
     sql.run("CREATE MODEL %1$s WITH (gateway = '%1$s', %2$s)".formatted(name, options));
     sql.run("ALTER MODEL %s SET DEFAULT; SET model_hedging = 'off'".formatted(name));
     return name;
+  }
+
+  /**
+   * If all packs were answered before the first audit, an odd one could bring no further audits.
+   */
+  private void defineAudited(String options) throws SQLException {
+    sql.run("ALTER GATEWAY %s SET (max_in_flight = 16)".formatted(define(options)));
   }
 
   private void defineAt(ScriptedGateway scripted) throws SQLException {
