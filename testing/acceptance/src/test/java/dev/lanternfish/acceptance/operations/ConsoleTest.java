@@ -210,6 +210,7 @@ class ConsoleTest extends InBrowser {
   @Test
   @KnownBug("Z3546")
   void aJobThatOneRowFailedCountsThatRow() throws Exception {
+    browser.get(address(0));
     try (Sql sql = cluster.connect()) {
       sql.run("SET model_error_policy = 'error'");
       sql.run(
