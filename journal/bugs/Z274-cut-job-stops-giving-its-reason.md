@@ -1,7 +1,7 @@
 # Z274. A job whose worker is cut from the only owner gives its reason for a few seconds, and then none
 Status: fixed
 Found by: an independent tester (a model), on the fixes of the call path
-Test: `StalledLinkTest.aJobSaysWhyItWaitsAndThenCommits`, `WaitsTest.aJobThatCannotReachItSaysSo`
+Test: `StalledLinkTest.aJobSaysWhyItWaitsAndThenCommits`, `AccountTest.anAskerThatReachesNoOwnerKeepsSayingSo`
 
 This is a case that the fix of [S5](S5-cut-from-the-only-owner.md) misses. A proxy between two workers accepted connections and passed nothing on, while both still
 reached the keeper. In the test, `waiting_for` named the gateway for about 3 s. It was then NULL for over 20 s, while the job was `running` and made no call.

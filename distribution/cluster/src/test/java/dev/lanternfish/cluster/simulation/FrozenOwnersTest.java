@@ -3,6 +3,7 @@ package dev.lanternfish.cluster.simulation;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.core.model.Quota.NONE;
+import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.Member.Role;
@@ -184,6 +185,20 @@ class FrozenOwnersTest {
     world.time.runFor(3 * SECOND);
 
     assertThat(rate()).isGreaterThan(9);
+  }
+
+  @Test
+  @KnownBug("Z2022")
+  void aSlotStaysTakenWhileTheGatewayIsSlowToSeeAHangUp() {
+    world = new World(1, Bug.NONE, OwnerCount.DEFAULT, new Quota(NONE, NONE, NONE, 1));
+    world.start(1, 1);
+    world.time.runFor(5 * SECOND);
+    var permits = owners().getFirst().node().control.permits(World.GATEWAY);
+
+    requireNonNull(permits.tryAcquire(TOKENS)).hungUp(TOKENS);
+    world.time.runFor(SECOND / 2);
+
+    assertThat(permits.tryAcquire(TOKENS)).isNull();
   }
 
   private void start(Quota quota, int workers) {

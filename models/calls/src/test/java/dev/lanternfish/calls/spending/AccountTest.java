@@ -4,8 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.statement.StatementContext;
+import java.net.URI;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -59,6 +66,29 @@ class AccountTest {
 
     account.need(new Amount(1, 100, 0.01));
     assertThat(reportsAgainAfterAnEmptyGrant()).isTrue();
+  }
+
+  @Test
+  void anAskerThatReachesNoOwnerKeepsSayingSo() {
+    var gateway =
+        new Gateway(
+            "main",
+            URI.create("http://127.0.0.1/v1"),
+            new Quota(100, 0, 0, 0),
+            null,
+            Gateway.DEFAULT_TIMEOUT,
+            Gateway.Http.AUTO);
+    var model =
+        new Model("small", gateway, Model.Kind.CHAT, "quill", 1, 2, 0, 0, 1, Duration.ofDays(1), 1);
+    account
+        .tally(new CallSite(1, ModelFunction.SUMMARIZE, model))
+        .stalled(this, "main", "no owner");
+
+    account.granted(
+        account.report(),
+        new Reports.Grant(Amount.ZERO, List.of(Reports.SiteGrant.NONE), false, 1, null));
+
+    assertThat(account.isNews(account.report())).isTrue();
   }
 
   @Test
