@@ -12,7 +12,7 @@ These keep the streaming plan, with the gaps that [candidates first](../candidat
 | A recursion, or a series that is long or has computed bounds | The candidates may have no end |
 | `ai_agg`, `agreement`, `recall` or an estimate | Each has rules that expect the streaming plan |
 | A random answer about a pair of rows, or one that two nodes use | It has no one row to be keyed by |
-| `dense_rank`, `ntile`, `nth_value` and their like, or a long frame | No lookup is written for them, or it would take quadratic time |
+| `dense_rank`, `ntile`, `nth_value` and their like, a running total, or a frame of over 100 rows | No lookup is written for them, or it would take quadratic time |
 | A group with an answer among its keys, beside plain ones | Its candidates are not listed |
 | A view that hides rows or looks them up by answers, whose tables the reader may not read | The reader's conditions must not decide what is asked |
 | Over 40 lookups | Each takes a join and a fragment |

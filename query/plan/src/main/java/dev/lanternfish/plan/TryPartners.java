@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param size the column that says how many partners it has. NULL is none.
  * @param wanted the column that says how many passes are enough
  * @param sharedBy if not null, rows that are equal in these columns have the same partners with the
- *     same outcomes, so each can go on from where the others got
+ *     same outcomes, so each can go on from where the others got. With aggregates, they must all
+ *     want the same partners.
  */
 public record TryPartners(
     PlanNode input, int owner, int size, int wanted, @Nullable List<Integer> sharedBy)

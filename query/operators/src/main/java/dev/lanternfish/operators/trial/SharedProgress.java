@@ -2,9 +2,13 @@ package dev.lanternfish.operators.trial;
 
 import com.google.common.primitives.Longs;
 import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** How far the searches among one list of partners have got, and which of those passed. */
 final class SharedProgress {
+  /** The aggregates of the whole list, once a search has them. */
+  byte @Nullable [] totals;
+
   private long[] passes = new long[1];
   private int count;
   private long settled;

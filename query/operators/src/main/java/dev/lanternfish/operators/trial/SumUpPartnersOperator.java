@@ -36,6 +36,7 @@ final class SumUpPartnersOperator implements Operator {
     this.node = node;
     this.level = level;
     this.context = context;
+    level.hasAggregates = !node.calls().isEmpty();
     List<SqlType> types = node.calls().isEmpty() ? List.of() : node.input().types();
     aggregate =
         new Aggregate(
@@ -101,10 +102,20 @@ final class SumUpPartnersOperator implements Operator {
     if (node.calls().isEmpty()) {
       return new byte[0];
     }
+    SharedProgress shared = search.progress;
+    if (shared != null && shared.totals instanceof byte[] known) {
+      return known;
+    }
     Iterator<Page> pages = totalsSoFar(search).finish();
     search.totals = null;
-    return results.encode(
-        Streams.stream(pages).filter(page -> page.getPositionCount() > 0).toList().getFirst(), 0);
+    byte[] totals =
+        results.encode(
+            Streams.stream(pages).filter(page -> page.getPositionCount() > 0).toList().getFirst(),
+            0);
+    if (shared != null) {
+      shared.totals = totals;
+    }
+    return totals;
   }
 
   private Stage totalsSoFar(TrialSearch search) {

@@ -33,7 +33,7 @@ final class TrialLevel {
   private static final double MAX_POOL_SHARE = 0.05;
 
   /** Searches that share partners repeat each other's trials until those are settled. */
-  private static final int MOST_REPEATS = 16_384;
+  private static final int MOST_REPEATS = 2048;
 
   private final long slack;
   private final Map<Long, Trial> open = new HashMap<>();
@@ -49,6 +49,9 @@ final class TrialLevel {
 
   /** Those that have ended, or have passed rows to hand over. */
   private final SequencedSet<TrialSearch> ripe = new LinkedHashSet<>();
+
+  /** Whether its searches need the rows that pass, and not just their number. */
+  boolean hasAggregates;
 
   private @Nullable OperatorContext payer;
   private long borrowed;

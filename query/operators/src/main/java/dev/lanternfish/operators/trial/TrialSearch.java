@@ -29,6 +29,8 @@ final class TrialSearch {
   /** Null for the search among the candidates. */
   final @Nullable Trial owner;
 
+  final @Nullable SharedProgress progress;
+
   /** The owner's row. */
   final byte[] row;
 
@@ -40,7 +42,7 @@ final class TrialSearch {
 
   private final TrialLevel level;
   private final long size;
-  private final @Nullable SharedProgress progress;
+
   private final ArrayDeque<Trial> unsettled = new ArrayDeque<>();
   private final ArrayDeque<Trial> notDue = new ArrayDeque<>();
 
@@ -124,7 +126,11 @@ final class TrialSearch {
 
   /** Takes over what other searches have found, if it has no trials under way. */
   void catchUp() {
-    if (progress != null && !over && isIdle() && Math.min(size, progress.settled()) > opened) {
+    if (progress != null
+        && (progress.totals != null || !level.hasAggregates)
+        && !over
+        && isIdle()
+        && Math.min(size, progress.settled()) > opened) {
       opened = Math.min(size, progress.settled());
       int passes = (int) Math.min(wanted, progress.passesUpTo(opened));
       passed = passes;

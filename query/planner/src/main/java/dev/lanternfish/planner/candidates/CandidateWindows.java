@@ -24,6 +24,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -221,31 +222,35 @@ final class CandidateWindows {
     Term places = arithmetic(to, "-", before);
     boolean last = call.function().equals("last_value");
     boolean picks = last || call.function().equals("first_value");
-    if (!picks
-        && !(Functions.kindOf(call.function()).equals(Optional.of(FunctionKind.AGGREGATE))
-            && isWorth(reach(frame, frame.start()) + reach(frame, frame.end())))) {
+    if (!picks && !Functions.kindOf(call.function()).equals(Optional.of(FunctionKind.AGGREGATE))) {
       return Optional.empty();
     }
-    return Optional.of(
-        neighbours
-            .search(
-                number ->
-                    last
-                        ? arithmetic(arithmetic(to, "+", Partners.ONE), "-", number)
-                        : arithmetic(before, "+", number),
-                places,
-                picks ? Partners.ONE : places,
-                rows.testing(Stream.ofNullable(call.filter()).toList()).test(),
-                List.of(
-                    new Rel.AggregateValue(
-                        call.variable(),
-                        picks ? "any_value" : call.function(),
-                        call.arguments(),
-                        false,
-                        null,
-                        List.of())))
-            .results()
-            .getLast());
+    Term test = rows.testing(Stream.ofNullable(call.filter()).toList()).test();
+    var total =
+        new Rel.AggregateValue(
+            call.variable(),
+            picks ? "any_value" : call.function(),
+            call.arguments(),
+            false,
+            null,
+            List.of());
+    if (!picks
+        && from.equals(Partners.ONE)
+        && (to.equals(size) || (to.equals(lastPeer) && window.orderBy().isEmpty()))) {
+      return Optional.of(neighbours.sharedTotal(size, test, total))
+          .filter(_ -> isWorth(partitionRows));
+    }
+    UnaryOperator<Term> placeOf =
+        number ->
+            last
+                ? arithmetic(arithmetic(to, "+", Partners.ONE), "-", number)
+                : arithmetic(before, "+", number);
+    return Optional.<Term>of(
+            neighbours
+                .search(placeOf, places, picks ? Partners.ONE : places, test, List.of(total))
+                .results()
+                .getLast())
+        .filter(_ -> picks || isWorth(reach(frame, frame.start()) + reach(frame, frame.end())));
   }
 
   /** The place where a frame ends in one direction, if the row itself is in it. */
@@ -269,20 +274,20 @@ final class CandidateWindows {
         arithmetic(place, direction, nearest(direction, Terms.bigint(steps)).last()));
   }
 
-  /** About how many rows lie between a row and that edge. */
+  /** How many rows may lie between a row and that edge. One partition may have most of them. */
   private double reach(Rel.Frame frame, Rel.Bound bound) {
     if (bound.offset() instanceof Term.Literal(_, Long steps)) {
       return steps.doubleValue();
     }
     return frame.unit() == Window.Unit.ROWS && bound.kind() == Window.BoundKind.CURRENT_ROW
         ? 1
-        : partitionRows;
+        : estimator.of(rows.rel()).rows();
   }
 
   /** Takes the trials of each row. They repeat each other's, and so cost time but no calls. */
   private boolean isWorth(double trials) {
     double all = estimator.of(rows.rel()).rows();
-    return Demand.isWorthSorting(all * Math.min(trials, partitionRows), all);
+    return Demand.isWorthSorting(all * Math.min(trials, all), all);
   }
 
   private static boolean isPlain(Rel.WindowValue call, Candidates input) {

@@ -52,6 +52,11 @@ record Partners(Candidates rows, List<Equality> keys, Variable place) {
     return lookup(number -> number, size, wanted, test, true, List.of());
   }
 
+  /** An aggregate of the whole group, which is the same for every row that looks. */
+  Term sharedTotal(Term size, Term test, Rel.AggregateValue call) {
+    return lookup(number -> number, size, size, test, true, List.of(call)).results().getLast();
+  }
+
   /** Tries the places that a function gives for the numbers from 1 to {@code size}. */
   Lookup search(
       UnaryOperator<Term> placeOf,

@@ -485,6 +485,17 @@ class MovedCallsTest {
     assertThat(sql.rows(query + count).toString()).doesNotContain("Try candidates");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ORDER BY n"})
+  void aWindowUnderALimitTakesNoQuadraticTimeInOneLargePartition(String order) throws Exception {
+    assertThat(
+            sql.rows(
+                "SELECT count(*) OVER (PARTITION BY n %% 2 * n %s) FROM topics WHERE n <= 30000 AND ai_filter('word ' || n %% 70, 'Is it?') ORDER BY n LIMIT 20000"
+                    .formatted(order)))
+        .hasSize(20_000)
+        .endsWith(List.of(order.isEmpty() ? "15000" : "10000"));
+  }
+
   @Test
   void aRowThatIsTriedManyTimesHasOneRandomAnswer() throws Exception {
     assertThat(
