@@ -26,6 +26,6 @@ A list was taken to be the leftmost leaf. In `FROM (SELECT max(id) ...) m, gener
 
 ## The cost
 One core probes such a join. If the other side is over 64 MB and the list is expected to be smaller, the join is planned as before and the sort stays: most recursions are short, and should not bring a large table to one node.
-A LIMIT over a left join from a short list now reads all of the join. Neither cost was measured.
+A LIMIT over a left join from a short list now reads all of the join, unless its rows have [many partners](bugs/Z3665-limit-waits-for-many-partners.md). Neither cost was measured.
 
 What is left is [Z3563](bugs/Z3563-long-list-in-second-place.md) and [Z3564](bugs/Z3564-endless-list-beside-a-large-table.md).

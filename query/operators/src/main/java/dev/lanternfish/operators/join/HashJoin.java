@@ -86,7 +86,21 @@ public final class HashJoin {
 
   /** Whether the rows of a round leave out of order. Unless it spills, each left page is one. */
   boolean mixesRounds() {
-    return hasSpilled() || (ordered && !paced && spec.padsLeft());
+    return hasSpilled() || (padsUnpacedRows() && !takesRowsSingly());
+  }
+
+  /**
+   * Whether padded rows are kept in place that way: for a LIMIT's pace, or to spare a long sort.
+   */
+  boolean takesRowsSingly() {
+    return (isPaced() && !isInTrial() && spec.padsLeft())
+        || (padsUnpacedRows()
+            && built.resultNow().table() instanceof JoinTable table
+            && table.hasCommonKey());
+  }
+
+  private boolean padsUnpacedRows() {
+    return ordered && !paced && spec.padsLeft();
   }
 
   /** Whether it joins some left rows before it has them all, even if it spills. */

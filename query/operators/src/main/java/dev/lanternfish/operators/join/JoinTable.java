@@ -30,6 +30,8 @@ final class JoinTable {
    */
   private static final long DICTIONARY_BYTES = 64 << 10;
 
+  private static final int COMMON_KEY_ROWS = 256;
+
   private final JoinSpec spec;
   private final Page rows;
   private final long dataBytes;
@@ -44,6 +46,7 @@ final class JoinTable {
   /** Written by all the probing threads, only ever to true, and read once they have all ended. */
   private final boolean[] matched;
 
+  private final Supplier<Boolean> commonKey = Suppliers.memoize(this::findCommonKey);
   private final Supplier<UnitVectors> unitVectors = Suppliers.memoize(this::scaleVectors);
   private final Supplier<Optional<HeldCodes>> codes = Suppliers.memoize(this::prepareCodes);
 
@@ -136,6 +139,23 @@ final class JoinTable {
 
   boolean hasUniqueKeys() {
     return nextInGroup == null;
+  }
+
+  /** Whether some key has so many rows that a page of left rows could make millions of pairs. */
+  boolean hasCommonKey() {
+    return commonKey.get();
+  }
+
+  private boolean findCommonKey() {
+    return !hasUniqueKeys() && Arrays.stream(firstOfGroup).anyMatch(this::startsLongChain);
+  }
+
+  private boolean startsLongChain(int first) {
+    int row = first;
+    for (int i = 0; i < COMMON_KEY_ROWS && row != END; i++) {
+      row = nextMatch(row);
+    }
+    return row != END;
   }
 
   int nextMatch(int row) {

@@ -46,10 +46,8 @@ final class ProbeOperator implements Operator {
   public void addInput(Page page) {
     RightSide right = join.built().resultNow();
     if (right.table() != null) {
-      // Paced rows must keep their order.
-      boolean oneByOne = join.isPaced() && !join.isInTrial() && spec.padsLeft();
       output =
-          oneByOne
+          join.takesRowsSingly()
               ? Pages.inRanges(
                   page.getPositionCount(), 1, (row, _) -> probe(page.getRegion(row, 1)))
               : join.mixesRounds() ? asRound(probe(page)) : probe(page);

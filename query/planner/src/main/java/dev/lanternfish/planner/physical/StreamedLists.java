@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  */
 final class StreamedLists {
+  private static final double MANY_PARTNERS = 100;
+  private static final double MANY_PAIRS = 100_000_000;
+
   /** The joins that can hold either side. */
   private static final Set<JoinKind> REVERSIBLE =
       Set.of(JoinKind.INNER, JoinKind.LEFT, JoinKind.SEMI, JoinKind.ANTI);
@@ -35,9 +38,9 @@ final class StreamedLists {
    * @param keys by how many of the sort's keys the rows are in order
    * @param unique whether no two rows tie on those
    */
-  private record Streamed(Rel rel, int keys, boolean unique, boolean mayBeEndless) {
+  private record Streamed(Rel rel, int keys, boolean unique, boolean mayBeLong) {
     Streamed under(Rel node) {
-      return new Streamed(Rels.withInput(node, rel), keys, unique, mayBeEndless);
+      return new Streamed(Rels.withInput(node, rel), keys, unique, mayBeLong);
     }
   }
 
@@ -57,8 +60,7 @@ final class StreamedLists {
     return new StreamedLists(sort.orderBy(), estimator)
         .streamed(sort.input())
         .filter(rows -> rows.keys > 0 && Rels.free(sort).isEmpty())
-        .filter(
-            rows -> rows.mayBeEndless || estimator.of(sort).rows() > ListedRows.MOST_SORTED_ROWS)
+        .filter(rows -> rows.mayBeLong || estimator.of(sort).rows() > ListedRows.MOST_SORTED_ROWS)
         .map(
             rows ->
                 rows.keys == sort.orderBy().size()
@@ -98,7 +100,7 @@ final class StreamedLists {
         Rels.withInput(generate, rows.rel),
         numbers ? rows.keys + 1 : rows.keys,
         numbers,
-        rows.mayBeEndless || ListedRows.mayBeEndless(generate));
+        rows.mayBeLong || ListedRows.mayBeEndless(generate));
   }
 
   private Optional<Streamed> joined(Rel.Join join) {
@@ -114,13 +116,26 @@ final class StreamedLists {
                     rows.keys,
                     rows.unique
                         && (!join.kind().putsOutPairs() || Rels.hasAtMostOneRow(join.right())),
-                    rows.mayBeEndless));
+                    rows.mayBeLong || multiplies(join)));
+  }
+
+  /** Whether a left join could make too many pairs to sort. Its estimate may be far too low. */
+  private boolean multiplies(Rel.Join join) {
+    return join.kind() == JoinKind.LEFT
+        && !Rels.hasAtMostOneRow(join.right())
+        && Math.max(rows(join.left()), ListedRows.longestSeries(join.left())) * rows(join.right())
+            > MANY_PAIRS;
+  }
+
+  private double rows(Rel rel) {
+    return estimator.of(rel).rows();
   }
 
   /** Most lists of unknown length are short, and not worth bringing a large table to one node. */
   private boolean holdsLeft(Rel.Join join) {
     return REVERSIBLE.contains(join.kind())
         && (join.kind() == JoinKind.INNER || FirstPartners.hasKey(join))
+        && rows(join) <= MANY_PARTNERS * rows(join.right())
         && bytes(join.right()) > Math.max(Estimate.MAX_HELD_BYTES, bytes(join.left()));
   }
 

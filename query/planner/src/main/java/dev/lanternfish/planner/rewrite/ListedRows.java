@@ -10,6 +10,7 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Tells rows whose order stems from a sort or a list from those of a table, which have none. */
 public final class ListedRows {
@@ -59,6 +60,19 @@ public final class ListedRows {
             series ->
                 length(series) > MOST_SORTED_ROWS
                     || !series.arguments().stream().allMatch(Term.Literal.class::isInstance));
+  }
+
+  /** Of those whose length is known, for any type and step. */
+  public static double longestSeries(Rel rel) {
+    return Rels.nodes(rel).stream()
+        .flatMap(
+            node ->
+                node instanceof Rel.Generate generate
+                    ? generate.functions().stream()
+                    : Stream.empty())
+        .mapToDouble(ListedRows::length)
+        .max()
+        .orElse(0);
   }
 
   private static boolean isShort(Rel rel) {

@@ -236,6 +236,19 @@ class ListOrderTest {
         .hasSize(3);
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "generate_series(1, 900000) n LEFT JOIN ids ON id % 2 = n % 3",
+        "generate_series(1.0, 900000) n LEFT JOIN ids ON id >= n",
+        "generate_series(1, (SELECT 900000)) n LEFT JOIN ids ON id <> n"
+      })
+  void aLimitStopsALeftJoinWithManyPartners(String rows) throws Exception {
+    assertThat(sql.rows("SELECT n::int, id FROM " + rows + " LIMIT 3"))
+        .map(List::getFirst)
+        .containsExactly("1", "1", "1");
+  }
+
   private static String unusedOf(String bounds) {
     return "SELECT n FROM generate_series(%s) n WHERE NOT EXISTS (SELECT FROM ids WHERE id < 3 AND hash = n::text) LIMIT 3"
         .formatted(bounds);
