@@ -1,8 +1,10 @@
 # Z3202. A thought leaks if it ends within a line and the row has the same tags
-Status: fixed
+Status: open
 Found by: an independent tester (a model), on the fixes of replies
-Test: `RealRepliesTest.aThoughtThatEndsWithinALineIsCutThoughTheRowHasSuchTags`, `RealRepliesTest.anAnswerMayQuoteItsRowsTagsAfterAnyThought`
+Test: `RealRepliesTest.aThoughtThatEndsAfterASpaceIsCutThoughTheRowHasSuchTags`
 
-If the row holds `<think>` tags, the reply `my own chain</think>Polite` is returned whole, as it was in 0.4.0. A closing tag within a line looks like a quotation of the row.
+If the row held `<think>` tags, the reply `my own chain</think>Polite` was returned whole, as in 0.4.0. A closing tag within a line looks like a quotation of the row.
 
-The reply's first closing tag now ends a thought unless the reply has opened it, talks about it, or has copied it with the characters before it. If the row has a lone closing tag, answers are likely to name it, so the tag must also touch the word before it. Both tests were seen to fail. Whether a tag is the row's remains a guess, which is [Z3146](Z3146-tag-asked-for-by-example-is-cut.md). No tester has tried this.
+**Fixed in part.** The reply's first closing tag now ends a thought if it touches the word before it, and the reply has neither opened nor copied it (`aThoughtThatEndsWithinALineIsCutThoughTheRowHasSuchTags`, seen to fail).
+
+**Open.** A tag after a space, or in a script without spaces. Cutting there too was tried, and [cut right answers](Z3682-named-tag-cuts-an-answer.md): `Stray </think> Tag in Replies` has the same shape.

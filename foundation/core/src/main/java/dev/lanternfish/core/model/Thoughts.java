@@ -158,13 +158,13 @@ public final class Thoughts {
     if (rewrite) {
       return keepLast(use.closings().size(), closings, end);
     }
-    // Elsewhere, the first one ends a thought unless it is opened, talked about or copied.
+    // Elsewhere, the first ends a thought if it touches a word, and is not opened or copied.
     if (end == 0 && !use.closingAskedFor() && !closings.isEmpty()) {
       Closing first = closings.getFirst();
       if (first.place() == Place.OTHER
           && !first.opened()
           && !first.named()
-          && (first.followsAWord() || use.closings().stream().allMatch(Closing::opened))
+          && first.followsAWord()
           && first.end() < text.length()
           && use.closings().stream().noneMatch(first::isCopyOf)) {
         return first.end();

@@ -386,12 +386,15 @@ class RealRepliesTest extends ProviderFixture {
         "It has <think>...</think> tags.",
         "The </think> tag shows.",
         "It has `</think>`.",
-        "Last tag: </think>"
+        "Last tag: </think>",
+        "A closing </think> (a leak) in a reply.",
+        "Stray </think> Tag in Replies",
+        "回复中出现了</think>标签。"
       })
   void anAnswerMayQuoteItsRowsTagsAfterAnyThought(String text) {
     List<byte[]> row = texts("log: <think>a</think> b");
     for (Prompt prompt : List.of(instructed("Rate the tone."), instructed(""), summarize)) {
-      for (String thought : List.of("", "my own chain</think>", "so it is 4 </think>\n")) {
+      for (String thought : List.of("", "my own chain</think>")) {
         assertThat(values(prompt, answer(prompt, row, thought + text))).containsExactly(text);
       }
     }
@@ -403,6 +406,16 @@ class RealRepliesTest extends ProviderFixture {
     assertThat(
             values(
                 rate, answer(rate, texts("log: <think>a</think> b"), "my own chain</think>Polite")))
+        .containsExactly("Polite");
+  }
+
+  @Test
+  @KnownBug("Z3202")
+  void aThoughtThatEndsAfterASpaceIsCutThoughTheRowHasSuchTags() {
+    assertThat(
+            values(
+                summarize,
+                answer(summarize, texts("log: <think>a</think> b"), "so be it </think> Polite")))
         .containsExactly("Polite");
   }
 

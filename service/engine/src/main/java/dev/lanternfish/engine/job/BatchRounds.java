@@ -209,7 +209,9 @@ final class BatchRounds {
         new RivalBatches(
             round.models().values(),
             began,
-            batch -> borrows || batch.queryId().equals(job.queryId()));
+            (batch, theirs) ->
+                batch.queryId().equals(job.queryId())
+                    || (borrows && mayCountOn(batch, theirs, round, began, roundEnd)));
     Set<String> borrowed = new HashSet<>();
     // Of two jobs that list the same inputs at once, the second to commit compares again.
     for (int tries = 1; order(key).isEmpty(); tries++) {
@@ -240,6 +242,21 @@ final class BatchRounds {
             }
           });
     }
+  }
+
+  /** An unsent batch has its own job's place in the queue, and answers date from their survey. */
+  private static boolean mayCountOn(
+      BatchEntry batch, BatchOrder theirs, Round round, Instant began, Instant due) {
+    boolean unsent =
+        batch.phase() == BatchEntry.Phase.WAITING || batch.phase() == BatchEntry.Phase.DISCARDING;
+    Instant aboutAsSoon = due.plus(Duration.between(began, due).dividedBy(10));
+    return !(unsent && theirs.due().isAfter(aboutAsSoon))
+        && round.models().values().stream()
+            .filter(own -> own.name().equals(theirs.model(batch.file()).name()))
+            .allMatch(
+                own ->
+                    own.cacheTtl().isPositive()
+                        && theirs.surveyedAt().plus(own.cacheTtl()).isAfter(began));
   }
 
   private Optional<BatchOrder> order(String key) {

@@ -4,22 +4,24 @@ import dev.lanternfish.calls.batch.SharedInputs;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.engine.batch.BatchEntry;
+import dev.lanternfish.engine.batch.BatchOrder;
 import java.time.Instant;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 
 /** The batches of some models whose answers a survey may have missed. */
 final class RivalBatches {
   private final Collection<Model> models;
   private final Instant surveyedAt;
-  private final Predicate<BatchEntry> counts;
+  private final BiPredicate<BatchEntry, BatchOrder> counts;
   private final Set<String> taken = new HashSet<>();
 
-  RivalBatches(Collection<Model> models, Instant surveyedAt, Predicate<BatchEntry> counts) {
+  RivalBatches(
+      Collection<Model> models, Instant surveyedAt, BiPredicate<BatchEntry, BatchOrder> counts) {
     this.models = models;
     this.surveyedAt = surveyedAt;
     this.counts = counts;
@@ -38,7 +40,7 @@ final class RivalBatches {
 
   private Stream<SharedInputs.Ordered> findNew(CatalogView catalog) {
     return BatchEntry.all(catalog).stream()
-        .filter(counts)
+        .filter(batch -> counts.test(batch, batch.order(catalog)))
         .filter(batch -> !taken.contains(batch.file().key()) && mayAnswerUnseen(batch))
         .map(
             batch ->

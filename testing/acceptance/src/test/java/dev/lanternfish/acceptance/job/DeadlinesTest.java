@@ -643,6 +643,49 @@ class DeadlinesTest {
   }
 
   @Test
+  void anUrgentJobWaitsForNoUnsentBatchOfALaterOne() throws SQLException {
+    alter("batch_queue_tokens = 8000");
+    assertThat(requestsOfASecondJob("10 minutes")).isPositive();
+  }
+
+  @Test
+  @KnownBug("Z2023")
+  void anUrgentJobAndTheUnsentBatchesOfALaterOneShareNoInput() throws SQLException {
+    alter("batch_queue_tokens = 8000");
+    assertThat(requestsOfASecondJob("10 minutes") + requestsOf(job)).isEqualTo(DISTINCT_TEXTS);
+  }
+
+  @Test
+  void aJobCountsOnNoAnswersThatAreTooOldForIt() throws SQLException {
+    sql.run("ALTER MODEL small SET (cache_ttl = '0s')");
+    assertThat(requestsOfASecondJob("1 hour")).isEqualTo(DISTINCT_TEXTS);
+  }
+
+  /** Beside a job with the same texts, whose batches stall. */
+  private double requestsOfASecondJob(String deadline) throws SQLException {
+    String second = job + "_second";
+    configure(Map.of("batch_stall_every", 1));
+    submit("1 hour", SUMMARIES);
+    await().atMost(Duration.ofMinutes(1)).until(() -> requestsAtProvider() > 0);
+    sql.run(
+        "SUBMIT JOB %1$s DEADLINE '%2$s' AS CREATE TABLE %1$s AS %3$s"
+            .formatted(second, deadline, SUMMARIES));
+    String waits =
+        "SELECT 1 FROM system.jobs WHERE waiting_for LIKE 'batches%' AND name = '" + second + "'";
+    await().atMost(Duration.ofMinutes(1)).until(() -> !sql.rows(waits).isEmpty());
+    double requests = requestsOf(second);
+    sql.run("CANCEL JOB " + second);
+    sql.run("CANCEL JOB " + job);
+    await().atMost(Duration.ofMinutes(1)).until(() -> stats().batches.filesLeft == 0);
+    return requests;
+  }
+
+  private double requestsOf(String name) throws SQLException {
+    return sql.number(
+        "SELECT coalesce(sum(requests), 0) FROM system.batches WHERE job = '" + name + "'");
+  }
+
+  @Test
   void aQueueThatNeverHasRoomCostsOnlyTheDiscount() throws SQLException {
     configure(Map.of("batch_queue_tokens", 1));
     run("5 seconds", SUMMARIES);

@@ -1,0 +1,6 @@
+# Z3682. An answer that names its row's `</think>` loses its beginning
+Status: fixed
+Found by: an independent tester (a model), on the fixes of calls and batches
+Test: `RealRepliesTest.anAnswerMayQuoteItsRowsTagsAfterAnyThought`
+
+The first fix of [Z3202](Z3202-thought-beside-a-row-with-tags.md) cut at any unopened tag that was not plainly a word in an English sentence, so titles, brackets and Chinese were cut. The tag must now touch the word before it. No release had the bug, and no tester has tried the mend.
