@@ -103,7 +103,11 @@ public final class AdmittedFiles {
   }
 
   private Set<String> passingAny(Trial.Kind kind) {
-    return readings.giving().stream()
+    return passingAny(readings.giving(), kind);
+  }
+
+  private Set<String> passingAny(List<Route> routes, Trial.Kind kind) {
+    return routes.stream()
         .flatMap(route -> passing(new Trial(route, files, kind), all).stream())
         .collect(toSet());
   }
@@ -125,9 +129,14 @@ public final class AdmittedFiles {
     if (compared.ranks().isEmpty()) {
       // No path tells their order. A subquery that picks whole files, least first, goes forwards.
 
-      return picksFiles && !compared.has(Trait.GREATEST)
-          ? Set.of()
-          : passingAny(Trial.Kind.OWN_PATH);
+      if (picksFiles && compared.picksLeast()) {
+        return Set.of();
+      }
+      Set<String> rivals =
+          picksFiles && !readings.consulted().isEmpty()
+              ? passingAny(readings.consulted(), Trial.Kind.OWN_PATH)
+              : all;
+      return Sets.union(next, Sets.intersection(passingAny(Trial.Kind.OWN_PATH), rivals));
     }
     Comparator<String> age = order(compared.ranks());
     String first = Collections.min(next, age.thenComparing(Comparator.naturalOrder()));

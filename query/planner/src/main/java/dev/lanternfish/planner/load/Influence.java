@@ -31,6 +31,11 @@ record Influence(
     ORDER,
     /** The greatest of values that no path gives. */
     GREATEST,
+    /** The least of them, or the first in ascending order. */
+    LEAST,
+    /** Such values in descending order. */
+    DESCENDING,
+    LIMIT,
     TARGET,
     /** Which other files are new. */
     OTHER_FILES,
@@ -104,6 +109,12 @@ record Influence(
         && (has(Trait.ORDER)
             || !ranks.isEmpty()
             || keys.stream().anyMatch(key -> Category.of(key.type()) == Category.DATETIME));
+  }
+
+  /** Whether it picks by the least of values that no path gives, or by none. */
+  boolean picksLeast() {
+    return !has(Trait.DESCENDING)
+        && (has(Trait.LIMIT) || (has(Trait.LEAST) && !has(Trait.GREATEST)));
   }
 
   /** Only what it takes to compute the value. */

@@ -112,8 +112,7 @@ final class Influences {
         all =
             all.and(
                 ranking(
-                    Collections.min(parts, Comparator.comparingInt(part -> part.keys().size())),
-                    false));
+                    Collections.min(parts, Comparator.comparingInt(part -> part.keys().size()))));
       }
     }
     if (Equality.COMPARISONS.contains(call.function())
@@ -144,6 +143,12 @@ final class Influences {
         !parts.keys().isEmpty()
             && parts.keys().stream().allMatch(key -> Equality.isText(key.type()))
             && !term.type().equals(SqlType.BOOLEAN);
+    if (readsText
+        && Logic.is(term, Expr.Form.CASE)
+        && term.arguments().get(1) instanceof Term.Literal) {
+      // A preference among kinds is no order in time.
+      return parts.withKeys(Set.of());
+    }
     return readsText ? spell(term).map(key -> parts.withKeys(Set.of(key))).orElse(parts) : parts;
   }
 
@@ -195,9 +200,10 @@ final class Influences {
         }
         return set.kind() == Rel.SetKind.UNION_ALL ? Influence.NONE : of(set.variables());
       }
-      case Rel.Sort sort -> {
-        return of(Rels.terms(sort)).and(ranking(sort.orderBy()));
+      case Rel.Limit limit -> {
+        return ranking(Rels.order(limit)).with(Trait.LIMIT);
       }
+
       default -> {
         Influence all = of(Rels.terms(node));
         Rels.defined(node).forEach(variable -> set(variable, all));
@@ -293,9 +299,11 @@ final class Influences {
     Influence value = of(arguments).and(filter == null ? Influence.NONE : of(filter));
     boolean breaksTies = value.has(Trait.CONTENT);
     if (function.matches("min|max")) {
-      value = value.and(ranking(of(arguments), function.equals("max")));
+      value =
+          value.and(ranking(of(arguments), function.equals("max") ? Trait.GREATEST : Trait.LEAST));
     } else if (!breaksTies) {
-      value = value.and(ranking(order));
+      value =
+          value.and(ranking(order.stream().filter(one -> !keys.contains(one.value())).toList()));
     }
     for (Ordering ordering : order) {
       Influence key = of(ordering.value());
@@ -310,7 +318,8 @@ final class Influences {
   private Influence ranking(List<Ordering> order) {
     Influence all = Influence.NONE;
     for (Ordering ordering : order) {
-      Influence next = ranking(of(ordering.value()), ordering.descending());
+      Influence next =
+          ranking(of(ordering.value()), ordering.descending() ? Trait.DESCENDING : Trait.LEAST);
       all = all.and(next);
       if (next.ranks().isEmpty()) {
         break;
@@ -319,9 +328,9 @@ final class Influences {
     return all;
   }
 
-  private Influence ranking(Influence value, boolean greatestFirst) {
+  private Influence ranking(Influence value, Trait... withoutKeys) {
     if (value.keys().isEmpty()) {
-      return greatestFirst ? Influence.of(Trait.GREATEST) : Influence.NONE;
+      return Influence.of(withoutKeys);
     }
     Collection<Variable> columns = new TreeMap<>(files.pathColumns()).values();
     Comparator<Term> outerFolderFirst =

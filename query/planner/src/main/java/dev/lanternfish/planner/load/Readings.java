@@ -78,6 +78,10 @@ final class Readings {
     return adding;
   }
 
+  List<Route> consulted() {
+    return consulted;
+  }
+
   /** A reader does not show which outer values its WITH query uses. */
   private static Rel inlineCorrelated(Rel rel) {
     return SharedQueries.mapReaders(

@@ -267,6 +267,8 @@ class FilteredLoadsTest {
           """
           day = (SELECT ?(day) FROM n WHERE shop <> 99)                      ; min ; max
           filename = (SELECT filename FROM n ORDER BY day ?, shop LIMIT 1)   ; ASC ; DESC
+          filename IN (SELECT DISTINCT ON (shop < 9) filename FROM n ORDER BY shop < 9, id ?) ; ASC ; DESC
+          filename = (SELECT filename FROM n GROUP BY 1 ORDER BY max(id) ? LIMIT 1) ; ASC ; DESC
           filename = (SELECT filename FROM n ORDER BY id ? LIMIT 1)          ; ASC ; DESC
           filename = (SELECT filename FROM n GROUP BY 1 ORDER BY min(id) ? LIMIT 1) ; ASC ; DESC
           """)
@@ -353,5 +355,43 @@ class FilteredLoadsTest {
             "INSERT INTO t SELECT id FROM (SELECT *, max(day) OVER () m FROM n WHERE ai_summarize('row ' || id) <> '') x WHERE day < m"),
         "0A000");
     assertThat(cluster.gateway().stats().arrivals).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n WHERE stage = 'final' OR NOT EXISTS (SELECT FROM n m WHERE m.day = n.day AND m.stage = 'final')",
+        "(SELECT *, rank() OVER (PARTITION BY day ORDER BY CASE stage WHEN 'final' THEN 1 ELSE 2 END) r FROM n) x WHERE r = 1"
+      })
+  void aPreferredKindOfFileSupersedesTheOther(String from) throws Exception {
+    arrive("day=1/stage=prelim/a.csv", "id\n0");
+    arrive("day=1/stage=final/a.csv", "id\n1");
+    arrive("day=2/stage=prelim/a.csv", "id\n2");
+    run("INSERT INTO t SELECT id FROM " + from);
+    assertThat(load("")).containsExactly(1, 2);
+  }
+
+  @Test
+  void theNewestClosedFileSupersedesNoOpenOne() throws Exception {
+    arriveDays(1, 4);
+    load("WHERE filename = (SELECT filename FROM n WHERE day < 4 ORDER BY id DESC LIMIT 1)");
+    assertThat(load("")).containsExactly(3, 4);
+  }
+
+  @Test
+  @KnownBug("Z3704")
+  void aFileWaitsUntilAListSaysThatItIsReady() throws Exception {
+    arriveDays(1, 1);
+    run(
+        "MERGE INTO t USING n ON t.id = n.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED AND day IN (SELECT 0) THEN INSERT VALUES (n.id)");
+    assertThat(load("")).containsExactly(1);
+  }
+
+  @Test
+  @KnownBug("Z3505")
+  void aBacklogIsWorkedThroughHoweverItsContentIsCompared() throws Exception {
+    arriveDays(1, 2);
+    load("WHERE filename IN (SELECT filename FROM n WHERE id <= ALL (SELECT id FROM n))");
+    assertThat(load("")).containsExactly(1, 2);
   }
 }

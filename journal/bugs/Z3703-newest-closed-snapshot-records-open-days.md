@@ -1,0 +1,8 @@
+# Z3703. A load of the newest closed snapshot records the open days
+Status: fixed
+Found by: an independent tester (a model), on the fixes of Z3620 to Z3627
+Test: `FilteredLoadsTest.theNewestClosedFileSupersedesNoOpenOne`
+
+Where content ranks the files, all counted as superseded. Now only those do that the subquery compared.
+
+The test was written with the fix, and not seen to fail. No tester has tried the fix. Still open: [Z3505](Z3505-direction-of-a-pick-by-content.md).
