@@ -394,4 +394,13 @@ class FilteredLoadsTest {
     load("WHERE filename IN (SELECT filename FROM n WHERE id <= ALL (SELECT id FROM n))");
     assertThat(load("")).containsExactly(1, 2);
   }
+
+  @Test
+  @KnownBug("Z3506")
+  void aLaterFileOfOnlyDuplicatesCountsAsLoaded() throws Exception {
+    arrive("a.csv", "id\n1");
+    arrive("b.csv", "id\n1");
+    load("WHERE (id, filename) IN (SELECT id, min(filename) FROM n GROUP BY id)");
+    assertThat(load("")).containsExactly(1);
+  }
 }
