@@ -39,7 +39,8 @@ final class Authorities {
   static SslContext of(Gateway gateway) throws Connector.Unusable {
     String file = gateway.caFile();
     var use = new Use(gateway.name(), gateway.placedAtMillis(), gateway.http(), file);
-    Trusted last = LAST.get(use);
+    // Java's own authorities may have changed too, and nothing shows that.
+    Trusted last = file == null ? null : LAST.get(use);
     try {
       String pem = file == null ? "" : read(Path.of(file));
       if (last == null || !last.pem().equals(pem)) {

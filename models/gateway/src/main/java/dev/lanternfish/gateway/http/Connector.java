@@ -111,7 +111,7 @@ final class Connector {
       if (badProxy != null) {
         throw badProxy;
       }
-      if (secure) {
+      if (secure && (tls == null || gateway.caFile() != null)) {
         tls = Authorities.of(gateway);
       }
     } catch (Unusable e) {
