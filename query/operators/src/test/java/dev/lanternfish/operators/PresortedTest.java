@@ -12,6 +12,8 @@ import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.SortKey;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.LongStream;
@@ -69,6 +71,34 @@ class PresortedTest {
         .hasSize(40_000)
         .isSortedAccordingTo(BY_FIRST);
     assertThat(tasks.spilled()).isEqualTo(memory == Memory.SCARCE);
+  }
+
+  /** Even keys have a partner, and the common key has many. The first left row has key 19,999. */
+  @ParameterizedTest
+  @CsvSource({"-1, 300", "19999, 300", "15001, 300", "15001, 100000", "1, 100000"})
+  void aCommonKeyLeavesTheOtherRowsInOrderAndInLargePages(long common, int partners) {
+    List<List<Object>> right = new ArrayList<>(Collections.nCopies(partners, row(common, 0L, "")));
+    List<List<Object>> expected = new ArrayList<>();
+    for (long key = 19_999; key >= 0; key--) {
+      if (key == common) {
+        expected.addAll(Collections.nCopies(partners, row(key, key, "", key, 0L, "")));
+      } else if (key % 2 == 0) {
+        right.add(row(key, 0L, ""));
+        expected.add(row(key, key, "", key, 0L, ""));
+      } else {
+        expected.add(row(key, key, "", null, null, null));
+      }
+    }
+    Join join =
+        new Join(
+            JoinKind.LEFT,
+            new Sort(tasks.input(TYPES, rows(20_000, 20_000, 0)), List.of(FIRST)),
+            tasks.input(TYPES, right),
+            List.of(new Join.Key(0, 0, false)),
+            null);
+
+    assertThat(tasks.run(new Sort(join, List.of(FIRST), 1), Memory.AMPLE, dir)).isEqualTo(expected);
+    assertThat(tasks.pagesPutOut()).isLessThan(500);
   }
 
   /** Every tenth left row has two partners. */

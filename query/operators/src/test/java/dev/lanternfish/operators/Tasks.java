@@ -74,6 +74,7 @@ final class Tasks implements AutoCloseable {
   private final Map<PlanNode, List<? extends List<?>>> inputs = new IdentityHashMap<>();
   private List<? extends List<?>> pacedRows = List.of();
   private int pacedRowsGiven;
+  private int pagesPutOut;
   private boolean spilled;
 
   PlanNode input(List<SqlType> types, List<? extends List<?>> rows) {
@@ -92,6 +93,10 @@ final class Tasks implements AutoCloseable {
 
   int pacedRowsGiven() {
     return pacedRowsGiven;
+  }
+
+  int pagesPutOut() {
+    return pagesPutOut;
   }
 
   /** Whether the last run made a spill file. */
@@ -121,6 +126,7 @@ final class Tasks implements AutoCloseable {
                       new StreamingOperator(
                           page -> {
                             output.addAll(Values.rows(root.types(), page));
+                            pagesPutOut++;
                             return Pages.none();
                           })));
       assertThat(account.tryAdmit(planner.minimumBytes())).isTrue();

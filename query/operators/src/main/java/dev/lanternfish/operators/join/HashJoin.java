@@ -31,6 +31,7 @@ public final class HashJoin {
   private boolean ordered;
   private volatile boolean abandoned;
   private volatile boolean betweenRounds;
+  private volatile boolean onSingleRow;
 
   public HashJoin(Join node, int probingDrivers, Function<String, Optional<Codebook>> codebooks) {
     spec = new JoinSpec(node, codebooks);
@@ -84,22 +85,22 @@ public final class HashJoin {
     ordered = true;
   }
 
-  /** Whether the rows of a round leave out of order. Unless it spills, each left page is one. */
+  /** Whether the rows of a round leave out of order. Those of one left row never do. */
   boolean mixesRounds() {
-    return hasSpilled() || (padsUnpacedRows() && !takesRowsSingly());
+    return hasSpilled() || (padsUnpacedRows() && !onSingleRow);
   }
 
-  /**
-   * Whether padded rows are kept in place that way: for a LIMIT's pace, or to spare a long sort.
-   */
+  void setOnSingleRow(boolean now) {
+    onSingleRow = now;
+  }
+
+  /** Whether padded rows are kept in place that way, for a LIMIT's pace. */
   boolean takesRowsSingly() {
-    return (isPaced() && !isInTrial() && spec.padsLeft())
-        || (padsUnpacedRows()
-            && built.resultNow().table() instanceof JoinTable table
-            && table.hasCommonKey());
+    return isPaced() && !isInTrial() && spec.padsLeft();
   }
 
-  private boolean padsUnpacedRows() {
+  /** Whether padded rows are put back in place by sorting each round. */
+  boolean padsUnpacedRows() {
     return ordered && !paced && spec.padsLeft();
   }
 

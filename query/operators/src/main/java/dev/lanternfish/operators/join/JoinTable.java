@@ -31,6 +31,7 @@ final class JoinTable {
   private static final long DICTIONARY_BYTES = 64 << 10;
 
   private static final int COMMON_KEY_ROWS = 256;
+  private static final int ROUND_PAIRS = 16_384;
 
   private final JoinSpec spec;
   private final Page rows;
@@ -144,6 +145,25 @@ final class JoinTable {
   /** Whether some key has so many rows that a page of left rows could make millions of pairs. */
   boolean hasCommonKey() {
     return commonKey.get();
+  }
+
+  /**
+   * Where a range of left rows ends: after its first if that has a common key, and otherwise before
+   * it has too many pairs to sort quickly.
+   */
+  int endOfRound(int[] firstMatches, int from) {
+    if (startsLongChain(firstMatches[from])) {
+      return from + 1;
+    }
+    int pairs = 0;
+    for (int left = from; left < firstMatches.length; left++) {
+      for (int row = firstMatches[left]; row != END; row = nextMatch(row)) {
+        if (++pairs > ROUND_PAIRS) {
+          return left;
+        }
+      }
+    }
+    return firstMatches.length;
   }
 
   private boolean findCommonKey() {

@@ -46,7 +46,7 @@ public final class KeptOrder implements Stage {
   @Override
   public Iterator<Page> add(Page page) {
     if (!join.mixesRounds()) {
-      return Pages.of(page);
+      return sorter == null ? Pages.of(page) : Pages.then(finish(), () -> Pages.of(page));
     }
     sorter = sorter == null ? sorters.get() : sorter;
     return sorter.add(page);

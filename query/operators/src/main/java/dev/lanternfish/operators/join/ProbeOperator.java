@@ -50,7 +50,7 @@ final class ProbeOperator implements Operator {
           join.takesRowsSingly()
               ? Pages.inRanges(
                   page.getPositionCount(), 1, (row, _) -> probe(page.getRegion(row, 1)))
-              : join.mixesRounds() ? asRound(probe(page)) : probe(page);
+              : join.padsUnpacedRows() ? inRounds(right.table(), page) : probe(page);
     } else if (!join.hasRounds()) {
       files().left().add(page);
     } else if (join.isInTrial()) {
@@ -60,6 +60,21 @@ final class ProbeOperator implements Operator {
     } else if (rounds().add(page)) {
       output = asRound(spilledJoin().joinRound());
     }
+  }
+
+  /** A page is one round, unless its pairs could take long to sort. */
+  private Iterator<Page> inRounds(JoinTable table, Page page) {
+    if (!table.hasCommonKey()) {
+      return asRound(probe(page));
+    }
+    int[] matches = table.firstMatches(page);
+    return Pages.inRanges(
+        page.getPositionCount(),
+        from -> table.endOfRound(matches, from),
+        (from, to) -> {
+          join.setOnSingleRow(to - from == 1);
+          return asRound(probe(page.getRegion(from, to - from)));
+        });
   }
 
   private Iterator<Page> asRound(Iterator<Page> joined) {
