@@ -35,7 +35,7 @@ So the planner makes the streaming plan first. If `StoppedByLimits` cannot show 
 
 ## Results
 
-`LimitShapesTest` has no shape over the bound: neither among CI's 160, nor in 1,700 deeper ones of other seeds. `StackedLimitsTest` compares trees of 45 operators with PostgreSQL, on keys that repeat and are NULL, with refused texts under both error policies. It ran 1,000 seeds with no wrong row.
+`LimitShapesTest` has no shape over the bound: neither among CI's 160, nor in 2,300 deeper ones of other seeds. `StackedLimitsTest` compares trees of 45 operators with PostgreSQL, on keys that repeat and are NULL, with refused texts under both error policies. It ran 1,000 seeds with no wrong row.
 
 On a million tickets of 230 MB, with two workers of 2 GB on a busy machine, one run each:
 
@@ -51,6 +51,7 @@ On a million tickets of 230 MB, with two workers of 2 GB on a busy machine, one 
 - **A row's number took quadratic time.** Each row counted the passes before it from the start, and `LATERAL (... LIMIT 600)` over 20,000 rows passed 40 s. Searches with the same partners now go on from each other (`SharedProgress`): 2.1 s.
 - **`ORDER BY id, count(*)` failed on a refused row just after the LIMIT,** since the sort needed the next row to end its ties. Candidates that tie are now needed together, and a row of NULLs ends them.
 - **The first rule of what is at stake counted only calls that the LIMIT did not reach.** `EXCEPT` reaches its calls and wastes them, so on large tables nothing changed. The generator's 240 rows could not show that.
+- **Two independent testers (models) found eight regressions that both generators had missed:** Z3660, Z3661, Z3663, Z3664, Z3666, Z3720, Z3722 and Z3723. Two gave wrong rows, and two came from mending the others.
 
 ## Cost
 

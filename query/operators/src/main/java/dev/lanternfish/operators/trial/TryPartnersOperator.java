@@ -62,7 +62,8 @@ final class TryPartnersOperator implements Operator {
   }
 
   private @Nullable SharedProgress progressOf(Page page, int position) {
-    if (groups == null) {
+    // A row that needs no lookup has no size, and its empty totals are not its group's.
+    if (groups == null || count(page.getBlock(node.size()), position) <= 0) {
       return null;
     }
     if (progress.size() > REMEMBERED_GROUPS) {

@@ -157,6 +157,7 @@ public final class Rels {
       case Rel.Recursive recursive -> {
         return new LinkedHashSet<>(recursive.variables());
       }
+      case Rel.SumUpPartners sums -> variables.addAll(variables(Trials.owners(sums)));
       case Rel.Join join when !join.kind().putsOutPairs() ->
           variables.addAll(variables(join.left()));
       default -> inputs(rel).forEach(input -> variables.addAll(variables(input)));

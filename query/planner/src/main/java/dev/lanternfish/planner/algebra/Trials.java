@@ -42,6 +42,15 @@ public final class Trials {
     return nodes.subList(0, Iterables.indexOf(nodes, Rel.TryCandidates.class::isInstance) + 1);
   }
 
+  /** The rows whose partners it sums up. */
+  public static Rel owners(Rel.SumUpPartners sums) {
+    Rel node = sums;
+    while (!(node instanceof Rel.TryPartners tried && tried.trial().equals(sums.trial()))) {
+      node = Rels.inputs(node).getFirst();
+    }
+    return tried.input();
+  }
+
   public static Rel candidates(Rel.KeepCandidates kept) {
     return Rels.inputs(chain(kept).getLast()).getFirst();
   }

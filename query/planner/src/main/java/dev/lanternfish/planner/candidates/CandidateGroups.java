@@ -57,7 +57,8 @@ final class CandidateGroups {
   }
 
   /**
-   * Empty if answers make the groups.
+   * Empty if answers make the groups, or if a plain list that is tested would have to wait for
+   * them.
    *
    * @param having a condition on the groups
    */
@@ -65,13 +66,22 @@ final class CandidateGroups {
     return input
         .keyedBy(aggregate.keyValues())
         .filter(_ -> !aggregate.keys().isEmpty())
-        .map(keyed -> new CandidateGroups(aggregate, keyed).groups(having));
+        .flatMap(keyed -> new CandidateGroups(aggregate, keyed).groups(having));
   }
 
-  private Candidates groups(Term having) {
+  private Optional<Candidates> groups(Term having) {
     List<Rel.AggregateValue> calls =
         ((Rel.Aggregate) Rels.mapTerms(aggregate, rows::inline)).calls();
     boolean looksUpLists = calls.stream().anyMatch(call -> showsOrder(call) && !isPlain(call));
+    if (looksUpLists
+        && calls.stream()
+            .anyMatch(
+                call ->
+                    showsOrder(call)
+                        && termsOf(call).stream().allMatch(rows.unknowns()::isPlain)
+                        && Terms.uses(having, List.of(call.variable())))) {
+      return Optional.empty();
+    }
     Map<Variable, Term> values = new LinkedHashMap<>();
     Map<Term, Term> searches = new HashMap<>();
     List<Rel.AggregateValue> lists = new ArrayList<>();
@@ -117,8 +127,9 @@ final class CandidateGroups {
         Candidates.of(rows.unknowns(), new Rel.Aggregate(rows.rel(), keys, List.copyOf(plainCalls)))
             .with(values)
             .testing(List.of(exists));
-    return groups.where(
-        groups.inline(Terms.rewrite(having, part -> searches.getOrDefault(part, part))));
+    return Optional.of(
+        groups.where(
+            groups.inline(Terms.rewrite(having, part -> searches.getOrDefault(part, part)))));
   }
 
   private boolean isPlain(Rel.AggregateValue call) {

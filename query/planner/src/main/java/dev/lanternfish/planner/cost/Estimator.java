@@ -21,6 +21,7 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.algebra.Trials;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -112,7 +113,7 @@ public final class Estimator {
       case Rel.Expand expand -> ofExpand(expand);
       case Rel.Join join when join.left() instanceof Rel.TryPartners tried ->
           new TrialEstimates(this).withPartners(tried, join);
-      case Rel.SumUpPartners sums -> new TrialEstimates(this).ofOwners(sums);
+      case Rel.SumUpPartners sums -> of(Trials.owners(sums));
       case Rel.Join join -> ofJoin(join);
       case Rel.Limit limit ->
           of(limit.input())

@@ -4,7 +4,6 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
-import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
 
@@ -32,13 +31,5 @@ record TrialEstimates(Estimator estimator) {
     return owners
         .with(partners.columns())
         .withRows(Math.min(owners.rows() * trials, Math.max(owners.rows(), partners.rows())));
-  }
-
-  Estimate ofOwners(Rel.SumUpPartners sums) {
-    Rel node = sums;
-    while (!(node instanceof Rel.TryPartners tried && tried.trial().equals(sums.trial()))) {
-      node = Rels.inputs(node).getFirst();
-    }
-    return estimator.of(node);
   }
 }

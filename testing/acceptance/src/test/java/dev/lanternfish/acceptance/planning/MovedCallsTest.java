@@ -497,6 +497,39 @@ class MovedCallsTest {
   }
 
   @Test
+  void aRejectedRowDoesNotEmptyItsPartitionsTotal() throws Exception {
+    assertThat(
+            sql.rows(
+                "SELECT id, count(*) OVER (PARTITION BY id % 5) FROM tickets WHERE ai_filter(body, 'Is it?') = (id % 2 = 1) ORDER BY id DESC, 2 LIMIT 2"))
+        .containsExactly(List.of("99", "10"), List.of("97", "10"));
+    assertThat(
+            sql.rows(
+                "SELECT n FROM (SELECT id, count(*) OVER (PARTITION BY id % 5) n FROM tickets WHERE ai_filter(body, 'Is it?') = (id > 50)) w WHERE n > 1 ORDER BY id LIMIT 4"))
+        .hasSize(4)
+        .containsOnly(List.of("10"));
+  }
+
+  @Test
+  void theFirstRowsOfGroupsCanBeJoinedUnderALimit() throws Exception {
+    assertThat(
+            sql.rows(
+                """
+                SELECT r.id, l.id FROM (
+                  SELECT *, row_number() OVER (PARTITION BY team ORDER BY id) n FROM tickets WHERE ai_filter(body, 'Is it?')) r
+                LEFT JOIN (SELECT * FROM tickets WHERE ai_filter(body, 'And this?')) l ON l.id = r.id
+                WHERE n = 1 ORDER BY 1 LIMIT 500"""))
+        .hasSize(10);
+  }
+
+  @Test
+  void aTestOfAPlainListSparesOtherGroupsUnderALimit() throws Exception {
+    sql.run(
+        "SELECT string_agg(ai_complete(body), ',') FROM notes GROUP BY ticket HAVING 200 = ANY (array_agg(id)) ORDER BY ticket LIMIT 5");
+
+    assertThat(calls()).isEqualTo(3);
+  }
+
+  @Test
   void aRowThatIsTriedManyTimesHasOneRandomAnswer() throws Exception {
     assertThat(
             sql.rows(
