@@ -14,7 +14,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class Backoff {
   private static final double BELOW_CEILING = 0.96;
-  private static final double LEAST_RATE = 0.05;
+
+  /** Half of one request a second. A refusal may come in a second in which nothing was sent. */
+  private static final double LEAST_RATE = 0.5;
+
   private static final double FIRST_CLIMB = 0.0015;
   private static final double CLIMB_GROWTH = 1.4;
   private static final double FASTEST_CLIMB = 1;

@@ -27,6 +27,7 @@ final class ModelGateway {
   private double randomRefusals;
   private LongUnaryOperator counting = LongUnaryOperator.identity();
   private long meanLatency = 300 * MILLISECOND;
+  private long refusalLatency;
 
   ModelGateway(Timeline time) {
     this.time = time;
@@ -51,6 +52,10 @@ final class ModelGateway {
     this.counting = counting;
   }
 
+  void refuseAfter(long latency) {
+    refusalLatency = latency;
+  }
+
   void answerAfter(long meanLatency) {
     this.meanLatency = meanLatency;
   }
@@ -66,7 +71,7 @@ final class ModelGateway {
       lastWindow.addLast(now);
     }
     boolean refused = overLimit || time.chance(randomRefusals);
-    long latency = refused ? 0 : time.between(meanLatency / 3, meanLatency * 5 / 3);
+    long latency = refused ? refusalLatency : time.between(meanLatency / 3, meanLatency * 5 / 3);
     arrivals.add(new Arrival(now, now + latency, tokens, refused, late));
     return arrivals.getLast();
   }

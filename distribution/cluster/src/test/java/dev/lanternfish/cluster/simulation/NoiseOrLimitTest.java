@@ -64,6 +64,23 @@ class NoiseOrLimitTest {
     assertThat(results(100, 1, shutting)).allMatch(each -> each.sentPerSecond() < 2);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0.5, 10", "0.8, 10", "0.9, 5"})
+  void briefNoiseLeavesNoLongSilence(double share, long seconds) {
+    assertThat(LongStream.range(0, 30).map(seed -> silentSecondsAfter(seed, share, seconds)))
+        .allMatch(silent -> silent < 8);
+  }
+
+  @Test
+  @KnownBug("Z3603")
+  void briefNoiseLeavesNoLongCrawl() {
+    for (long seed = 0; seed < 30; seed++) {
+      World world = afterNoise(seed, 0.5, 10);
+      world.time.runFor(30 * SECOND);
+      assertThat(world.gateway.inLast(30 * SECOND).size()).as("seed %d", seed).isGreaterThan(60);
+    }
+  }
+
   @Test
   @KnownBug("Z3600")
   void severalOwnersKeepToALimitOfOneRequestASecond() {
@@ -76,6 +93,31 @@ class NoiseOrLimitTest {
   void aLimitUnderOneRequestASecondIsFound() {
     assertThat(results(20, 1, world -> world.gateway.takeOneEvery(3)))
         .allMatch(each -> each.refusedShare() < 0.2);
+  }
+
+  private static World afterNoise(long seed, double share, long seconds) {
+    var world = new World(seed, Bug.NONE, OwnerCount.DEFAULT, Scenario.perSecond(20));
+    world.start(1, 2);
+    world.gateway.refuseAfter(300 * MILLISECOND);
+    Sender.install(world, () -> 100, MILLISECOND);
+    world.time.runFor(8 * SECOND);
+    world.gateway.refuseAtRandom(share);
+    world.time.runFor(seconds * SECOND);
+    world.gateway.refuseAtRandom(0);
+    return world;
+  }
+
+  /** The most seconds in a row without a request, once the noise is over. */
+  private static long silentSecondsAfter(long seed, double share, long seconds) {
+    World world = afterNoise(seed, share, seconds);
+    long silent = 0;
+    long longest = 0;
+    for (int second = 0; second < 30; second++) {
+      world.time.runFor(SECOND);
+      silent = world.gateway.inLast(SECOND).isEmpty() ? silent + 1 : 0;
+      longest = Math.max(longest, silent);
+    }
+    return longest;
   }
 
   private static List<Result> results(long quota, int workers, Consumer<World> trouble) {
