@@ -66,7 +66,6 @@ a worker that keeps crashing may starve a job with a copied call; an unused `ran
 ## Testers of 0.5.0
 
 Three independent testers (models) took the core, the connectors and the operator's tools of 0.4.0, and found Z3000 to Z3010, Z3020 to Z3035 and Z3040 to Z3052. Five more tried the fixes.
-No tester has tried the mends of their finds, or the fixes of memory, resource groups, jobs' waits and the console.
 
 | Fixes | Finds | Not tried |
 |---|---|---|
@@ -80,16 +79,38 @@ At dfc4c002, the finders' 49 scripts of lost data and wrong answers ran once: 36
 At 6c3a8149, 16 scripts of loads, order, resource groups and jobs' waits held all 89 checks. G20's and F20's were among them, and returned rows again, none wrong.
 An overnight job of 10,000 rows, twice with a deadline and twice without, gave every row right through a wiped worker and killed coordinators.
 
-Their leads, which nobody has followed:
+Three more testers took the whole of 3d342936, and so met those fixes and their mends.
 
-- `DiskAnswers.completeFromRuns` may give a peer a replaced answer after a timeout, and `Shortfalls` forgets a survey after a quiet hour.
-- A running leader writes its ledgers into a store that was swapped in under it.
+| Part | Finds | What held |
+|---|---|---|
+| The core, and the record of promises | Z3400 to Z3406 | Six runs with 46 faults, three on a distributed MinIO, lost no acknowledged row. About 48,000 intervals of estimates covered the truth 96.2 to 99.8% of the time, by shape |
+| Clients and connectors | Z3420 to Z3425 | Parquet from three writers, 1,500 CSV loads beside 0.4.0, 30 random pools, and exports under faults |
+| The operator's tools | Z3440 to Z3445 | Upgrades, killed backups and restores, 21 kinds of stopped job, 13 days of a schedule, erasure, and the console's Cancel in a browser |
+
+Six testers then tried the next fixes. Every group had regressions.
+
+| Fixes | Finds | Not tried |
+|---|---|---|
+| `only_new` | Z3620 to Z3627 | S3, Parquet, and kills in a load |
+| Its mends, Z3004, Z3048, and the mends of Z3640 to Z3645 | Z3700 to Z3705 | Z3626, Z3627, Z3047, and Z3004 at full size |
+| Z2002, K28, Z2032, Z3200, Z3401, Z3402, Z3441 to Z3445 | Z3640 to Z3645 | Z3200's three faults |
+| Calls and lists under a LIMIT | Z3660 to Z3666 | Z3192, Z3195, Z3565, and leaks through views |
+| Calls, batches and outside tables | Z3680 to Z3682 | Packs, a silent store, vended keys, reloaded keys, `verify-full`, the console, and many large inputs at once |
+| Rate control, budgets, and the mends of the LIMIT | Z3720 to Z3724 | Z2033, Z3104, and the mends of Z3660, Z3662 and Z3665 |
+
+No tester has tried Z3403 to Z3406, or the mends from Z3680 on.
+
+Leads that nobody has followed:
+
 - Once, on an overloaded machine, 52 calls arrived in a second under a quota of 50 while all nodes were replaced.
-- A provider that lists batches oldest first gets a lost batch bought twice. One that always refuses a batch with `token_limit_exceeded` keeps getting it, where 0.4.0 went live.
-- Random answers over PostgreSQL were bought again after a restore or refresh, once.
-- Vended keys with no stated expiry are not renewed on a 400.
-- A `recall` join asks about all pairs if a side has `last_value`, and an estimate that is always NULL seems to ask about every row.
-- A `LIMIT` over a series joined to `VALUES` keeps arbitrary rows under a model predicate.
+- Once, `system.usage` was 225 calls under `system.jobs`, after a kill, pauses and a cut.
+- `verify` beside `VACUUM ... RETAIN` twice reported missing files of tables, and it ignores a damaged `backup/source.json`.
+- A running leader on S3 may write its ledgers into a store that was swapped in under it.
+- The commits that prepare a materialized view or a staged model still ignore a cancel while the store is silent (by reading).
+- An administrator can `COPY TO` a path inside the store.
+- A Parquet file of DuckDB's version 2, with wide 32-bit integers, is called damaged.
+- A job whose borrowed batches expire buys the rest live.
+- Under uneven reasoning, one data set passed its budget by 21 to 34%, against 1 to 11% in 0.4.0. A gateway that counts refused requests gave 798 answers, against 1,235.
 
 ## Leads of wrong or lost rows that were tried
 
