@@ -229,3 +229,19 @@ Independent testers (models) each had half an hour on a real cluster.
 
 [The reference job](../earlier-benchmarks.md#the-reference-job) takes the same time and calls as at b6bea6cd, and about a quarter more CPU. That rise came with the fixes that include [P4](P4-two-answers-when-shards-move.md)'s copies, and was not traced further.
 Costs that it does not meet are in each entry, and in the [changelog](../../CHANGELOG.md) where users must act.
+
+## Changed tests of 0.5.0
+
+A reviewer (a model) read the changes from 3d342936 to 3125b165. It did not read new files, or the tests that replaced those of Z3044, Z3148 and Z3221.
+
+| Test | Verdict |
+|---|---|
+| `ApplicantTest` | Two tests had been overwritten by mistake. Restored |
+| M13's two tests, and `PlanningEffortTest` | Their limit of 3 s is back, the last after a warm-up |
+| K17's test | Looser: 10 s for 3 s, since it takes up to 2 s on a busy machine. The bug took minutes |
+| Z2011's test | Its workload was changed after a failure. The old one is back, as [Z3525](Z3525-statement-ends-before-its-audits.md) |
+| `StalledLinkTest` | It no longer requires a reason that lasts 12 s, since the job now goes on |
+| K26's seed | It moved from 5804 to 6440. The old seed must pass |
+| Z3200's test | Narrower: it undoes only writes that were cut off |
+
+Two new generators were narrowed by their authors. `GeneratedDeadlinesTest` lost a shape whose live calls vary with timing, and `ComposedLoadsTest` the shapes of Z3704.

@@ -40,6 +40,11 @@ class FaultScheduleTest {
   }
 
   @Test
+  void theQuotaIsKeptAndUsedForASeedThatOnceFailed() {
+    assertThat(Schedule.run(5804, Bug.NONE).violations()).isEmpty();
+  }
+
+  @Test
   void aSeedReplaysExactly() {
     for (long seed = 0; seed < 16; seed++) {
       assertThat(Schedule.run(seed, Bug.NONE)).isEqualTo(Schedule.run(seed, Bug.NONE));

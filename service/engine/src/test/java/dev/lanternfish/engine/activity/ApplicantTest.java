@@ -2,27 +2,50 @@ package dev.lanternfish.engine.activity;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.catalog.CatalogView;
-import dev.lanternfish.catalog.ResourceGroup;
-import dev.lanternfish.store.InMemoryStore;
-import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.core.statement.Workload;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ApplicantTest {
+  private static final Workload JOB = new Workload("nightly", 1, "ana", true);
+
+  private static TrackedStatement runAfter(Progress saved) {
+    return new TrackedStatement("id", "ana", "night", "SELECT 1", saved);
+  }
+
+  @Test
+  void aJobThatWasTakenOverStillHasItsPlaceWhileItAsksTheLeader() {
+    TrackedStatement first = runAfter(Progress.NONE);
+    new Applicant(first, JOB).place();
+
+    TrackedStatement second = runAfter(first.progress());
+    new Applicant(second, JOB).hold(Admission.WAIT);
+
+    assertThat(second.progress().placed()).isTrue();
+  }
+
+  @Test
+  void aJobHasNoPlaceBeforeItGetsOneOrAfterItIsResumed() {
+    TrackedStatement first = runAfter(Progress.NONE);
+    var applicant = new Applicant(first, JOB);
+    assertThat(first.progress().placed()).isFalse();
+
+    applicant.place();
+
+    assertThat(runAfter(first.progress().withoutPlace()).progress().placed()).isFalse();
+  }
+
   /** A job keeps its place, for its successor. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void aStatementThatLosesItsPlaceIsHeldAndClaimsAnother(boolean job) {
-    var catalog = new CatalogView(new Catalog(new InMemoryStore()).snapshot());
-    var applicant =
-        new Applicant(
-            new TrackedStatement("ana", ""), ResourceGroup.workloadOf(catalog, "ana", job));
+    var applicant = new Applicant(runAfter(Progress.NONE), new Workload("nightly", 1, "ana", job));
     applicant.place();
 
     applicant.loseItsPlace(Admission.WAIT);
 
-    assertThat(applicant.use("default").queued()).isEqualTo(job ? 0 : 1);
+    assertThat(applicant.use("nightly").queued()).isEqualTo(job ? 0 : 1);
     assertThat(applicant.lacksPlace()).isEqualTo(!job);
   }
 }

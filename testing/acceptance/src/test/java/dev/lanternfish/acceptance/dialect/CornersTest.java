@@ -264,7 +264,7 @@ class CornersTest {
   @Test
   void aSubqueryWithNoEqualityStopsAtItsLimit() throws Exception {
     assertAgrees(
-        "SELECT count((SELECT b.id FROM big b WHERE b.x <> a.x LIMIT 1)) FROM big a", "60s");
+        "SELECT count((SELECT b.id FROM big b WHERE b.x <> a.x LIMIT 1)) FROM big a", "10s");
   }
 
   @Test

@@ -77,6 +77,8 @@ class PlanningEffortTest {
     assertThat(wire.ask(nested.apply(7))).startsWith("50");
     // Work that doubled with each call would not end.
     assertThat(wire.ask(nested.apply(32))).startsWith("50");
+    wire.ask("SET statement_timeout = '3s'");
+    assertThat(wire.ask(nested.apply(7))).startsWith("50");
   }
 
   @Test

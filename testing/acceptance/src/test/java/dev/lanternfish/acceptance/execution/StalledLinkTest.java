@@ -25,7 +25,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Two workers that still reach the coordinator, while a proxy between them passes nothing on. */
-@Timeout(270)
+@Timeout(120)
 class StalledLinkTest {
   /** Each worker's name leads the other worker to the proxy, and all others straight to it. */
   private static final class Proxied implements Hosts, AutoCloseable {
@@ -108,6 +108,7 @@ class StalledLinkTest {
   }
 
   @Test
+  @Timeout(270)
   void aJobSaysWhyItWaitsAndThenCommits(@TempDir Path directory) throws Exception {
     try (FakeModel model = FakeModel.start(Map.of("median", "5ms", "tail_share", 0));
         Proxied link = new Proxied(directory);

@@ -68,6 +68,17 @@ class DoubtfulAnswersTest {
   @Test
   void answersOfPacksThatLaterFailTheirCheckAreNotUsedAgain() throws Exception {
     defineAudited("pack_rows = 8");
+    assertSwappedAnswersAreNotUsedAgain();
+  }
+
+  @Test
+  @KnownBug(value = "Z3525", intermittent = true)
+  void norAreThoseOfAStatementThatEndsBeforeItsAudits() throws Exception {
+    define("pack_rows = 8");
+    assertSwappedAnswersAreNotUsedAgain();
+  }
+
+  private void assertSwappedAnswersAreNotUsedAgain() throws Exception {
     sql.rows("SELECT count(%s) FROM generate_series(-2000, -1) i".formatted(CLASSIFY));
     gateway.client().configure(Map.of("share_swapped", 1, "safe_pack_rows", 1));
     sql.rows("SELECT count(%s) FROM generate_series(1, %d) i".formatted(CLASSIFY, ROWS));

@@ -905,7 +905,7 @@ class MovedCallsTest {
 
   @Test
   void aComparisonWithAValueComputedFromManyOuterValuesMakesNoPairs() throws Exception {
-    sql.run("SET statement_timeout = '30s'");
+    sql.run("SET statement_timeout = '3s'");
 
     assertThat(
             sql.number(
@@ -915,7 +915,7 @@ class MovedCallsTest {
 
   @Test
   void aComparisonWithAListOfComputedValuesMakesNoPairs() throws Exception {
-    sql.run("SET statement_timeout = '30s'");
+    sql.run("SET statement_timeout = '3s'");
 
     assertThat(
             sql.number(
