@@ -68,3 +68,5 @@ Each commit has one more PUT, and so six round trips where it had five. Each rea
 | `bench feed --parts COMMITS --commits 2000`: commits a second | 56.2, 53.2, 54.0 | 45.8, 41.0, 43.9 |
 | Its p99, in seconds | 1.53, 1.50, 1.48 | 1.60, 1.73, 1.62 |
 | `bench job`, in seconds | 74.9, 74.4, 74.4 | 74.3, 74.2, 74.4 |
+
+The same comparison with dc0c2bfc showed no further cost: 44.4, 47.6 and 44.6 commits a second against 52.8, 50.8 and 51.9, and 73.9, 74.0 and 73.8 s for the job against 74.7, 74.3 and 74.0.

@@ -194,7 +194,8 @@ final class SightCheck {
     sights.add(sight);
     faultsAmongAnswers = 0;
     // With no bill to go by, only the model's own word convicts.
-    if (sight.differsFrom(sights.getFirst()) || !(sight.usage().reported() || sight.deniesFile())) {
+    if (sight.differsFrom(sights.getFirst())
+        || !(coversProbesText(sight.usage()) || sight.deniesFile())) {
       trust();
     } else if (sights.size() < 3) {
       notBefore = Long.MIN_VALUE;
@@ -202,6 +203,12 @@ final class SightCheck {
       notBefore = Long.MAX_VALUE;
       site.loop().execute(() -> site.host().fail(blindness()));
     }
+  }
+
+  /** Some gateways report a fixed count. */
+  private boolean coversProbesText(TokenUsage usage) {
+    return usage.reported()
+        && usage.inputTokens() >= requireNonNull(probe).prompt().inputTokens(1, TEXT.length) / 2;
   }
 
   private SqlException blindness() {

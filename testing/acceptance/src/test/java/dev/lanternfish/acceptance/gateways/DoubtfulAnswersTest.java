@@ -198,6 +198,17 @@ class DoubtfulAnswersTest {
   }
 
   @Test
+  void aFixedCountOfTokensConvictsNoGateway() throws Exception {
+    var usage = Map.of("prompt_tokens", 20, "completion_tokens", 2);
+    try (var flat =
+        new ScriptedGateway(
+            _ -> new Reply(200, Map.of("choices", choices("a scan"), "usage", usage)))) {
+      defineAt(flat);
+      assertThat(sql.rows(aboutPictures(5))).hasSize(5);
+    }
+  }
+
+  @Test
   void aGatewayThatFailsOnlyTheProbesOfSightHoldsNoRow() throws Exception {
     try (var picky =
         new ScriptedGateway(
