@@ -98,6 +98,9 @@ Six testers then tried the next fixes. Every group had regressions.
 | Calls, batches and outside tables | Z3680 to Z3682 | Packs, a silent store, vended keys, reloaded keys, `verify-full`, the console, and many large inputs at once |
 | Rate control, budgets, and the mends of the LIMIT | Z3720 to Z3724 | Z2033, Z3104, and the mends of Z3660, Z3662 and Z3665 |
 
+At 8497e04b, the 49 scripts of lost data and wrong answers held 361 checks. Z2601's stopped early, and Z2106's showed a regression from Z3147's fix, after whose mend it passes.
+`bench cut-writes` lost and doubled none of 1,461 rows through 50 kills and 656 other cuts.
+
 No tester has tried Z3403 to Z3406, or the mends from Z3680 on.
 
 Leads that nobody has followed:
