@@ -1,9 +1,9 @@
 package dev.lanternfish.calls.request;
 
+import com.google.common.collect.Lists;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.core.model.AnswerShape;
-import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Prompt;
@@ -24,16 +24,19 @@ final class CheckedPacks {
   private final SiteTally tally;
   private final RandomGenerator random;
   private final double tolerance;
+  private final AuditReserve reserve;
+  private long packedRows;
   private @Nullable Question latestQuestion;
   private @Nullable PackCheck latestCheck;
 
-  CheckedPacks(CallSite site, RemoteModel remote, Account account, RandomGenerator random) {
-    model = site.model();
+  CheckedPacks(SharedSite site, RemoteModel remote) {
+    model = site.callSite().model();
     this.remote = remote;
-    this.account = account;
-    this.random = random;
-    tally = account.tally(site);
-    tolerance = site.packingTolerance();
+    account = site.account();
+    random = site.loop().random();
+    tally = site.tally();
+    tolerance = site.callSite().packingTolerance();
+    reserve = site.reserve();
   }
 
   /** The check that a pack would be sent under. Null if the model does not pack. */
@@ -105,11 +108,12 @@ final class CheckedPacks {
     if (check.isRejected()) {
       return;
     }
-    List<byte[]> answers = results.stream().map(each -> ((Result.Value) each).bytes()).toList();
+    List<byte[]> answers = answers(results);
     AnswerShape shape = group.prompt().question().shape();
     if (withheld.isEmpty()) {
       int first = random.nextInt(rows);
-      for (int i = account.isUnderLimit() ? 0 : check.spotChecks(rows); i > 0; i--) {
+      packedRows += rows;
+      for (int i = account.isUnderLimit() ? 0 : check.spotChecks(rows, packedRows); i > 0; i--) {
         withheld.set((first + i) % rows);
       }
       if (!shape.hasFewValues()) {
@@ -119,10 +123,29 @@ final class CheckedPacks {
     for (int i = withheld.nextSetBit(0); i >= 0; i = withheld.nextSetBit(i + 1)) {
       Call call = group.calls.get(i);
       call.groupLimit = 1;
-      if (call.spotCheck == null && !account.isUnderLimit()) {
-        call.spotCheck = new SpotCheck(check, shape, answers, i);
+      if (!account.isUnderLimit()) {
+        reserve.begin(call, new SpotCheck(check, shape, answers, i));
       }
     }
+  }
+
+  /** Gives a row its value. A packed one may first wait for the open audits. */
+  void accept(CallGroup group, List<Result> results, int row, String servedBy) {
+    Call call = group.calls.get(row);
+    var value = (Result.Value) results.get(row);
+    if (group.check instanceof PackCheck check) {
+      int voucher = check.vouch();
+      reserve.offer(
+          call,
+          new SpotCheck(check, group.prompt().question().shape(), answers(results), row),
+          () -> call.answered(value, servedBy, voucher));
+    } else {
+      call.answered(value, servedBy, 0);
+    }
+  }
+
+  private static List<byte[]> answers(List<Result> ofPack) {
+    return Lists.transform(ofPack, each -> ((Result.Value) each).bytes());
   }
 
   /** A call that another request has answered has no text any more. */

@@ -44,7 +44,6 @@ final class PackCheck {
   private double packedOdd;
   private double singleOdd;
   private int unreadable;
-  private long rows;
   private double auditsDue;
   private boolean rejected;
 
@@ -81,13 +80,24 @@ final class PackCheck {
     return (int) Math.max(Math.round(FIRST_CHECKS / tolerance) - checked, checked / 2);
   }
 
-  /** How many rows of a trusted pack to check. */
-  int spotChecks(int packed) {
-    rows += packed;
+  /**
+   * How many rows of a trusted pack to check.
+   *
+   * @param rows the packed rows of its call site so far. Earlier statements' do not count, since
+   *     the model may have changed since
+   */
+  int spotChecks(int packed, long rows) {
     auditsDue += packed * Math.clamp(AUDITS_PER_GROWTH / rows, LEAST_AUDITED, MOST_AUDITED);
     int spotChecks = (int) Math.min(auditsDue, packed);
     auditsDue -= spotChecks;
     return spotChecks;
+  }
+
+  /** Whether a further row is to be checked. */
+  boolean takeAudit() {
+    boolean due = auditsDue >= 1;
+    auditsDue -= due ? 1 : 0;
+    return due;
   }
 
   void found(Finding finding) {

@@ -278,16 +278,19 @@ final class Replies {
         i = withheld.nextClearBit(i + 1)) {
       Call call = group.calls.get(i);
       switch (answered.results().get(i)) {
-        case Result.Value value -> {
+        case Result.Value _ -> {
           standing.gotValue(requireNonNull(call.askedIn));
           failedRows.valueBought();
           if (call.split != null) {
             call.split.answered();
           }
           String servedBy = answered.servedBy(group.prompt().model());
-          int packCheck = group.check == null ? 0 : group.check.vouch();
+          int row = i;
           route.gotValue(
-              call, group, answered.usage(), () -> call.answered(value, servedBy, packCheck));
+              call,
+              group,
+              answered.usage(),
+              () -> packs.accept(group, answered.results(), row, servedBy));
         }
         case Result.Failure failure -> route.billedFailure(call, failure);
       }

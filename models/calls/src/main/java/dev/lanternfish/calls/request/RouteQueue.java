@@ -98,7 +98,7 @@ final class RouteQueue
     attribution =
         new FailureAttribution(
             site.loop(), calls, evidence, monitor, site.failedRows(), site.host()::fail, onChange);
-    packs = new CheckedPacks(site.callSite(), remote, site.account(), site.loop().random());
+    packs = new CheckedPacks(site, remote);
     packer =
         new Packer(model, remote, tokens, packs, site.account(), sender, site.attachments(), this);
     sight = new SightCheck(model, remote, packer, site);

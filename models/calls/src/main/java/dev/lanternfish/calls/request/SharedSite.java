@@ -20,6 +20,7 @@ record SharedSite(
     Standing standing,
     FailedRows failedRows,
     Stragglers stragglers,
+    AuditReserve reserve,
     SiteAttachments attachments) {
   void noteAsked(Call call, long now) {
     if (call.askedIn == null) {

@@ -47,6 +47,7 @@ public final class SiteQueue {
   private final Standing standing;
   private final FailedRows failedRows;
   private final Stragglers stragglers;
+  private final AuditReserve reserve;
   private final RouteChoice routes;
   private final SiteAttachments attachments;
   private final LongConsumer tick = this::tick;
@@ -71,6 +72,7 @@ public final class SiteQueue {
     standing = new Standing(account.statement().id());
     failedRows = new FailedRows(calls, standing.run, this::attributionChanged);
     stragglers = new Stragglers(tally);
+    reserve = new AuditReserve(calls, stragglers, callSite.packingTolerance());
     routes = new RouteChoice(tally);
     attachments = new SiteAttachments(callSite, inputs, loop, new Reads());
     site =
@@ -84,6 +86,7 @@ public final class SiteQueue {
             standing,
             failedRows,
             stragglers,
+            reserve,
             attachments);
     use(pool);
     tally.watch(this::health);
@@ -264,6 +267,7 @@ public final class SiteQueue {
       call.route.forget(call);
     }
     stragglers.forget(call);
+    reserve.forget(call);
     attachments.release(call);
   }
 
@@ -301,6 +305,7 @@ public final class SiteQueue {
   public void close(Function<Call, @Nullable SiteQueue> heirs) {
     closed = true;
     senders.stopTicking(tick);
+    reserve.close();
     allCalls().flatMap(each -> each.all().stream()).toList().forEach(Call::abandoned);
     for (RouteQueue route : routes.all()) {
       route.close(
@@ -351,6 +356,7 @@ public final class SiteQueue {
       routes.review(now);
     }
     routes.all().forEach(route -> route.tick(now));
+    reserve.review();
     passOnFailures();
     hedge(now);
     attachments.tick(now);

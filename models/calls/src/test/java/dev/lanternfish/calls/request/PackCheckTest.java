@@ -39,9 +39,11 @@ class PackCheckTest {
     for (int seed = 0; seed < SEEDS; seed++) {
       Random random = new Random(seed);
       PackCheck check = new PackCheck(PACK);
+      long packedRows = 0;
       for (int row = 0; row < ROWS && !check.isRejected(); row += PACK) {
-        int spotChecks =
-            check.isTrusted(Agreement.PACKING_TOLERANCE) ? check.spotChecks(PACK) : PACK;
+        boolean trusted = check.isTrusted(Agreement.PACKING_TOLERANCE);
+        packedRows += trusted ? PACK : 0;
+        int spotChecks = trusted ? check.spotChecks(PACK, packedRows) : PACK;
         for (int i = 0; i < PACK; i++) {
           boolean harmed = row >= onset && random.nextDouble() < harm;
           if (i < spotChecks) {

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -110,6 +111,9 @@ final class Service {
   Predicate<Arrival> refuses = _ -> false;
 
   boolean neverRepeats;
+
+  /** So many of a pack's first rows get each other's answers. */
+  int swappedRows;
 
   /** The share that fail with a 500 when their answer is due, however long that took. */
   double lateFailShare;
@@ -210,7 +214,10 @@ final class Service {
             || texts.stream().anyMatch(t -> t.startsWith("CUTOFF"));
     arrival.outputTokens = cut ? arrival.cap : length;
     List<Object> rows = new ArrayList<>();
-    texts.forEach(text -> rows.add(Map.of("id", ids.get(rows.size()), "answer", answerTo(text))));
+    List<String> answered = new ArrayList<>(texts);
+    Collections.rotate(answered.subList(0, Math.min(swappedRows, texts.size())), 1);
+    answered.forEach(
+        text -> rows.add(Map.of("id", ids.get(rows.size()), "answer", answerTo(text))));
     String asked =
         mixesUpReplies && arrivals.size() == 50
             ? arrivals.get(48).texts.getFirst()

@@ -72,7 +72,6 @@ class DoubtfulAnswersTest {
   }
 
   @Test
-  @KnownBug(value = "Z3525", intermittent = true)
   void norAreThoseOfAStatementThatEndsBeforeItsAudits() throws Exception {
     define("pack_rows = 8");
     assertSwappedAnswersAreNotUsedAgain();
