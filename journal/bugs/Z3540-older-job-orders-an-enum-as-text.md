@@ -1,8 +1,13 @@
 # Z3540. A job that 0.4.0 accepted orders an enum as text
-Status: open
+Status: fixed
 Found by: a developer (a model), reviewing the fix of Z2512
-Test: `PostgresCatalogTest.aJobThatKnowsNoLabelsDoesNotOrderThemAsText`
+Test: `PostgresCatalogTest.aJobThatKnowsNoLabelsDoesNotOrderThemAsText`, `PostgresCatalogTest.aJobFailsIfItsEnumGetsItsFirstLabels`
 
-This was part of [Z3189](Z3189-enum-in-an-array.md). Such a job's record of its table does not say which columns are enums. The test gets that record from an enum that has no labels yet.
+This was part of [Z3189](Z3189-enum-in-an-array.md). Such a job's record of its table does not say which columns are enums. Adding the labels would have given it another snapshot, since its copy was found by the record's hash.
 
-No fix was built. Adding the labels to the record would give the job another snapshot, since its copy is found by the record's hash. Refusing it would stop jobs that never order the column.
+**Fix.** New records say that they have their labels. A job with an older one asks the server for them once, and keeps the reply among its files. The labels are no longer part of the keys of copies and pieces, so it keeps those.
+A job whose filter orders an enum makes a new copy, since 0.4.0 had the server compare texts.
+
+**Cost.** An older job that reads a table with text columns needs its server once more. If the table is gone by then, nothing says that a column was an enum, and the job finishes on its copy, by text.
+
+The earlier test stood for an old record with an enum that had no labels yet. That job now fails with 55000, as for any other change of labels, and the test removes the new fields from a real record instead. Both were seen to fail first.

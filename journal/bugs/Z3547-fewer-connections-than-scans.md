@@ -1,8 +1,14 @@
 # Z3547. A join can wait for itself if PostgreSQL has fewer connections than it has scans
-Status: open
+Status: fixed
 Found by: a developer (a model), fixing Z3422
-Test: `PostgresCatalogTest.theSidesOfAJoinTakeTurnsAtOneConnection`
+Test: `PostgresCatalogTest.theSidesOfAJoinTakeTurnsAtOneConnection`, `PostgresCatalogTest.rowsThatWaitedOnTheDiskAreUnchanged`
 
-Under `CONNECTION LIMIT 2`, the snapshot has one connection, and the side that must wait can take the other. The statement fails after two minutes. Others who take the connections that [Z3422](Z3422-join-waits-for-its-own-connections.md) counted on could do the same.
+Under `CONNECTION LIMIT 2`, the snapshot had one connection, and the side that must wait could take the other. The statement failed after two minutes. Others who took the connections that [Z3422](Z3422-join-waits-for-its-own-connections.md) counted on could do the same.
 
-No fix was built. A reader cannot hang up and go on later, since a view need not give its rows in the same order again. The rows would have to be copied first, as a job's are.
+A reader cannot hang up and go on later, since a view need not give its rows in the same order again. Copying the rows first when connections are few would not help against those others.
+
+**Fix.** In a statement with several scans, a reader whose pages nobody takes for a second tries another connection. If the server is full, it moves its rows to the node's disk until they are wanted again. Every reader hangs up after its last row.
+
+**Cost.** A waiting reader connects after 1 s, and then less often, down to every 16 s. Waiting rows may take half of the free space in the node's temporary folder. Beyond that the reader keeps its connection, and the other side fails after two minutes.
+
+The first test was seen to fail first.

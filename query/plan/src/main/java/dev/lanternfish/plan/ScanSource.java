@@ -163,8 +163,10 @@ public sealed interface ScanSource {
      * @param rows an estimate of those
      * @param limit how many of them are enough
      * @param checked whether readers must look for changes that its locks do not prevent
+     * @param shared whether the statement has other scans, which may need a reader's connection
      */
-    public record Snapshot(String id, List<String> parts, long rows, long limit, boolean checked) {}
+    public record Snapshot(
+        String id, List<String> parts, long rows, long limit, boolean checked, boolean shared) {}
 
     public Remote at(Snapshot taken) {
       return new Remote(name, columns, table, taken, null, only, enums);
@@ -174,8 +176,13 @@ public sealed interface ScanSource {
       return new Remote(name, columns, table, snapshot, copy, true, enums);
     }
 
+    public Remote withEnums(Map<String, List<String>> labels) {
+      return new Remote(name, columns, table, snapshot, copy, only, labels);
+    }
+
+    /** The plan has used the labels by now, and a job's pieces must not depend on them. */
     public Remote copiedTo(Table stored) {
-      return new Remote(name, columns, table, null, stored, only, enums);
+      return new Remote(name, columns, table, null, stored, only, Map.of());
     }
 
     /** A column as a copy has it. */

@@ -226,10 +226,15 @@ public record RelationEntry(
       List<ColumnDefinition> parameters,
       SqlType result,
       boolean strict,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unstable)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unstable,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean unconfirmed)
       implements Body {
     public FunctionDefinition definition() {
-      return new FunctionDefinition(parameters, result, strict, unstable, query.sql());
+      return new FunctionDefinition(parameters, result, strict, unstable, unconfirmed, query.sql());
+    }
+
+    public Routine confirmed() {
+      return new Routine(query, parameters, result, strict, unstable, false);
     }
   }
 
@@ -294,7 +299,8 @@ public record RelationEntry(
                                     old.parameters(),
                                     old.result(),
                                     old.strict(),
-                                    old.unstable())))
+                                    old.unstable(),
+                                    old.unconfirmed())))
             .orElse(query));
   }
 

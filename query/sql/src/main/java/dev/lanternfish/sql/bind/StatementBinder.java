@@ -107,6 +107,7 @@ public final class StatementBinder {
             function.result(),
             function.strict(),
             function.unstable(),
+            function.unconfirmed(),
             create.quoted() ? function.sql() : sql),
         environment.findings().columnsUsed());
   }

@@ -8,11 +8,13 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionDefinition;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
@@ -47,6 +49,7 @@ final class VolatileReads {
   private final Set<Term> columnsRead;
   private Predicate<Read> seesWrite = _ -> false;
   private Predicate<Call> isMadeFirst = _ -> false;
+  private boolean hasDoubts;
 
   VolatileReads(Set<Term> columnsRead) {
     this.columnsRead = columnsRead;
@@ -73,13 +76,17 @@ final class VolatileReads {
   }
 
   /** Notes a call whose body was bound since the mark. It stands for the calls in that body too. */
-  void noteCall(Mark mark, FunctionDefinition function, List<Term> arguments, Term value) {
-    List<Read> read = function.unstable() ? readsSince(mark) : readsOf(callsSince(mark).stream());
+  void noteCall(
+      Mark mark, FunctionDefinition function, Clause clause, List<Term> arguments, Term value) {
+    boolean usesRow = arguments.stream().flatMap(Terms::inputs).findAny().isPresent();
+    boolean doubted = function.unconfirmed() && (usesRow || !isWatermark(function, clause));
+    boolean unstable = function.unstable() || doubted;
+    hasDoubts |= doubted;
+    List<Read> read = unstable ? readsSince(mark) : readsOf(callsSince(mark).stream());
     callsSince(mark).clear();
     if (!read.isEmpty()) {
       // PostgreSQL moves a stable call out of its subquery, with any volatile call inside it.
-      boolean repeated =
-          !function.unstable() || arguments.stream().flatMap(Terms::inputs).findAny().isPresent();
+      boolean repeated = !unstable || usesRow;
       List<Term.Subquery> body =
           Terms.inputs(value)
               .filter(Term.Subquery.class::isInstance)
@@ -87,6 +94,20 @@ final class VolatileReads {
               .toList();
       calls.add(new Call(body, read, repeated));
     }
+  }
+
+  /** A condition on the newest row so far, which can only mean the table as it was. */
+  private static boolean isWatermark(FunctionDefinition function, Clause clause) {
+    Set<String> words = SqlParser.words(function.sql());
+    return (clause == Clause.WHERE || clause == Clause.JOIN || clause == Clause.HAVING)
+        && !Collections.disjoint(words, Set.of("max", "desc"))
+        && Collections.disjoint(words, Set.of("count", "sum"));
+  }
+
+  private String advice() {
+    return hasDoubts
+        ? "declare the function STABLE (again, if an earlier release stored it)"
+        : "declare the function STABLE";
   }
 
   /** Notes that the query bound since the mark uses a column of one around it. */
@@ -149,8 +170,8 @@ final class VolatileReads {
     Term refusal =
         Terms.failure(
             SqlState.FEATURE_NOT_SUPPORTED,
-            "a write of several rows through a volatile function that reads \"%s\" is not supported: declare the function STABLE if it is to see none of them"
-                .formatted(table.name()),
+            "a write of several rows through a volatile function that reads \"%s\" is not supported: %s if it is to see none of them"
+                .formatted(table.name(), advice()),
             SqlType.BOOLEAN);
     return new Rel.Filter(
         Windows.numbering(
@@ -163,8 +184,8 @@ final class VolatileReads {
     if (calledSince(mark).stream().filter(this::seesWrite).anyMatch(isMadeFirst.negate())) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "RETURNING a volatile function that reads \"%s\" is not supported: declare the function STABLE if it is to see the table as it was"
-              .formatted(target.table().name().name()));
+          "RETURNING a volatile function that reads \"%s\" is not supported: %s if it is to see the table as it was"
+              .formatted(target.table().name().name(), advice()));
     }
   }
 

@@ -58,7 +58,8 @@ final class FunctionParser {
     SqlType result = TypeParser.type(tokens).resolve().unbounded();
     Body body = body();
     var definition =
-        new FunctionDefinition(parameters, result, body.strict(), body.unstable(), body.sql());
+        new FunctionDefinition(
+            parameters, result, body.strict(), body.unstable(), false, body.sql());
     return Optional.of(
         new SchemaStatement.CreateFunction(name, orReplace, definition, body.quoted()));
   }

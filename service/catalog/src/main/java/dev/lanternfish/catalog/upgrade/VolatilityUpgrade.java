@@ -9,7 +9,8 @@ import dev.lanternfish.store.catalog.Change;
 
 /**
  * Makes the functions of 0.2.0, which recorded no volatility, volatile. Only that release stored
- * dependencies without {@code types}.
+ * dependencies without {@code types}. A later grant or rename added that field, so any other
+ * function that looks stable is marked as unconfirmed.
  */
 final class VolatilityUpgrade {
   private VolatilityUpgrade() {}
@@ -19,11 +20,12 @@ final class VolatilityUpgrade {
     Change change = Change.NONE;
     for (var entry : old.list(prefix, ObjectNode.class).entrySet()) {
       JsonNode body = entry.getValue().path("body");
-      if (body.has("parameters")
-          && Streams.stream(body.path("query").path("dependencies"))
-              .anyMatch(on -> !on.has("types"))) {
+      if (body.has("parameters") && !body.path("unstable").asBoolean()) {
+        boolean undeclared =
+            Streams.stream(body.path("query").path("dependencies"))
+                .anyMatch(on -> !on.has("types"));
         ObjectNode function = entry.getValue().deepCopy();
-        function.withObjectProperty("body").put("unstable", true);
+        function.withObjectProperty("body").put(undeclared ? "unstable" : "unconfirmed", true);
         change = change.put(prefix + entry.getKey(), function);
       }
     }

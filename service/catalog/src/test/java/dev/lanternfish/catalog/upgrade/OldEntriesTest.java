@@ -9,7 +9,6 @@ import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.Provenance;
 import dev.lanternfish.core.Json;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -78,14 +77,14 @@ class OldEntriesTest {
         .doesNotContain("WHERE");
   }
 
-  @KnownBug("Z3188")
   @Test
-  void aFunctionOfUnknownVolatilityBecomesVolatileThoughAGrantRewroteItsEntry() {
+  void aFunctionOfUnknownVolatilityIsDoubtedThoughAGrantRewroteItsEntry() {
     String key = Keyspace.RELATIONS.key("next_id");
     put(
         key,
         "{'body': {'parameters': [], 'query': {'sql': 'SELECT max(id) + 1 FROM t', 'dependencies': [{'columns': ['id'], 'types': {}}]}}}");
-    assertThat(after(VolatilityUpgrade::changeOf, key).at("/body/unstable").asBoolean()).isTrue();
+    assertThat(after(VolatilityUpgrade::changeOf, key).at("/body/unconfirmed").asBoolean())
+        .isTrue();
   }
 
   @Test

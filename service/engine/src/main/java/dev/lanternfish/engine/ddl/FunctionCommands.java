@@ -52,7 +52,12 @@ final class FunctionCommands {
     }
     new ViewCommands(scope).relyOn(query);
     return new RelationEntry.Routine(
-        query, function.parameters(), function.result(), function.strict(), function.unstable());
+        query,
+        function.parameters(),
+        function.result(),
+        function.strict(),
+        function.unstable(),
+        false);
   }
 
   private void replace(RelationEntry old, RelationEntry.Routine function) {

@@ -6,6 +6,7 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -14,6 +15,7 @@ import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.tables.outside.CatalogConfig;
 import dev.lanternfish.tables.outside.OutsideCatalogs;
+import dev.lanternfish.tables.postgres.PostgresTable;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -38,7 +40,28 @@ public final class OutsideTables {
   @CanIgnoreReturnValue
   public ScanSource require(RelationEntry table) {
     scope.transaction().requireNotWritten(table.schema() + "." + table.name());
-    return scope.caller().pinnedFiles().computeIfAbsent("outside/" + table.key(), _ -> load(table));
+    ScanSource pinned =
+        scope.caller().pinnedFiles().computeIfAbsent("outside/" + table.key(), _ -> load(table));
+    if (!(pinned instanceof ScanSource.Remote old && PostgresTable.lacksLabels(old))) {
+      return pinned;
+    }
+    return Json.read(
+        scope.caller().once("labels/" + table.key(), () -> Json.write(withLabels(table, old))),
+        ScanSource.class);
+  }
+
+  /** A table that is gone has no order any more, and the job's copy may be all that is left. */
+  private ScanSource withLabels(RelationEntry table, ScanSource.Remote old) {
+    try {
+      return load(table) instanceof ScanSource.Remote now
+          ? old.withEnums(PostgresTable.labels(old, now))
+          : old;
+    } catch (SqlException e) {
+      if (e.state() != SqlState.UNDEFINED_TABLE) {
+        throw e;
+      }
+      return old;
+    }
   }
 
   /** For each of a write's reads of its own target, the columns that it looks rows up by. */

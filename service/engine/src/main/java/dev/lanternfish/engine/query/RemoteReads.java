@@ -129,11 +129,12 @@ record RemoteReads(StatementScope scope) {
   /** All copies are recorded in one step, so no run mixes two snapshots. */
   private Map<ScanSource, ScanSource.Remote> staged(List<PostgresRead> reads, String folder) {
     String location = scope.services().storage().store().uri(folder);
+    byte[] asked = Json.write(reads.stream().map(PostgresRead::withoutLabels).toList());
     byte[] copies =
         scope
             .caller()
             .oncePerSnapshot(
-                location + Hashing.sha256().hashBytes(Json.write(reads)),
+                location + Hashing.sha256().hashBytes(asked),
                 () -> Json.write(copyAll(reads, location)));
     Map<ScanSource, ScanSource.Remote> pinned = new HashMap<>();
     Streams.forEachPair(

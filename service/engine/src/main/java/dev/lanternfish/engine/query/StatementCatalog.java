@@ -364,10 +364,23 @@ public final class StatementCatalog implements BinderCatalog {
     return userFunctions(function).isEmpty() ? CallMeaning.BUILT_IN : CallMeaning.USER_FUNCTION;
   }
 
-  private static Optional<UserFunction> userFunction(QualifiedName written, RelationEntry entry) {
+  private Optional<UserFunction> userFunction(QualifiedName written, RelationEntry entry) {
     return entry
         .routine()
+        .map(routine -> routine.unconfirmed() ? declaredSince(entry, routine) : routine)
         .map(routine -> new UserFunction(written, entry.qualifiedName(), routine.definition()));
+  }
+
+  /** A job keeps its snapshot, and can go on once the same function has been declared again. */
+  private RelationEntry.Routine declaredSince(RelationEntry entry, RelationEntry.Routine old) {
+    return scope
+        .caller()
+        .definitions()
+        .get(Keyspace.RELATIONS, entry.key())
+        .flatMap(RelationEntry::routine)
+        .filter(now -> !now.unconfirmed() && !now.unstable())
+        .map(_ -> old.confirmed())
+        .orElse(old);
   }
 
   /** Anyone may create in public, and must not thereby get the calls of another's function. */

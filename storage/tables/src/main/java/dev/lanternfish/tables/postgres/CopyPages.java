@@ -27,15 +27,21 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.copy.CopyOut;
 
 /**
  * A query's rows, by binary COPY. They are received one page ahead, on virtual threads. A wide row
  * is received only once it is asked for, and the node has room for it.
+ *
+ * <p>One side of a join may wait for another that needs its connection. So while nobody takes its
+ * pages and the server is full, it moves its rows to the disk, and hangs up after the last.
  */
 final class CopyPages implements PageSource {
   private static final int PAGE_BYTES = 512 << 10;
@@ -47,6 +53,7 @@ final class CopyPages implements PageSource {
   private static final int TRAILER_BYTES = 2;
 
   private static final int MOST_ROW_MEGABYTES = 32;
+  private static final int MOST_SECONDS_BETWEEN_LOOKS = 16;
 
   /** In megabytes of wide rows. Each takes a few times its size until its statement has used it. */
   private static final Semaphore ROOM =
@@ -58,7 +65,12 @@ final class CopyPages implements PageSource {
   private final String sql;
   private final Scan scan;
   private @Nullable CopyOut copy;
-  private boolean ended;
+  private final RowBacklog backlog = new RowBacklog();
+  private final AtomicLong pagesTaken = new AtomicLong();
+  private volatile boolean ended;
+
+  /** What follows the backlog's rows, if they could not be read to the end. */
+  private @Nullable SqlException failure;
 
   /** The room that the next row needs, if it is wide. */
   private int announced;
@@ -69,7 +81,7 @@ final class CopyPages implements PageSource {
   /** Completing it gives back the room of the last wide row. */
   private volatile CompletableFuture<Boolean> room = new CompletableFuture<>();
 
-  private CompletableFuture<List<ByteBuffer>> received;
+  private volatile CompletableFuture<List<ByteBuffer>> received;
 
   CopyPages(PostgresSession session, @Nullable Snapshot snapshot, String sql, Scan scan) {
     this.session = session;
@@ -77,68 +89,118 @@ final class CopyPages implements PageSource {
     this.sql = sql;
     this.scan = scan;
     received = receiveSoon();
+    if (snapshot != null && snapshot.shared()) {
+      Thread.startVirtualThread(this::makeWayWhenIdle);
+    }
   }
 
   private CompletableFuture<List<ByteBuffer>> receiveSoon() {
-    return CompletableFuture.supplyAsync(this::receive, Thread::startVirtualThread);
+    return CompletableFuture.supplyAsync(this::nextRows, Thread::startVirtualThread);
   }
 
-  /** The server sends a message for each row. Empty at the end. */
-  private List<ByteBuffer> receive() {
+  private synchronized List<ByteBuffer> nextRows() {
     try {
-      int header = 0;
-      if (copy == null) {
-        begin();
-        copy = session.copy(sql);
-        header = HEADER_BYTES;
-      }
-      List<ByteBuffer> rows = new ArrayList<>();
-      for (int bytes = 0; !ended && bytes < PAGE_BYTES && rows.size() < PAGE_ROWS; header = 0) {
-        if (announced > 0) {
-          if (!rows.isEmpty()) {
-            break;
-          }
-          awaitRoom();
+      int waiting = backlog.nextBytes();
+      if (waiting > 0) {
+        if (waiting >> 20 > 0) {
+          awaitRoom(Math.min(waiting >> 20, MOST_ROW_MEGABYTES), () -> asked);
         }
-        byte[] message = session.read(copy);
-        if (message == null) {
-          ended = true;
-          if (snapshot != null && snapshot.checked()) {
-            new SnapshotCheck(session).requireTablesUnchanged();
-          }
-        } else if (message.length - header > TRAILER_BYTES) {
-          // A row begins with its number of values, and the length of the first.
-          ByteBuffer row = ByteBuffer.wrap(message).position(header + Short.BYTES + Integer.BYTES);
-          int wholeMegabytes = row.getInt();
-          if (wholeMegabytes > 0) {
-            announced = wholeMegabytes + 1;
-          } else {
-            rows.add(row);
-            bytes += message.length;
-          }
-        }
+        return backlog.take();
       }
-      return rows;
+      if (failure != null) {
+        throw failure;
+      }
+      return receive(() -> asked);
     } catch (SQLException e) {
       throw session.failure(e);
     }
   }
 
-  private void awaitRoom() throws SQLException {
-    if (announced > MOST_ROW_MEGABYTES) {
+  private void makeWayWhenIdle() {
+    try {
+      for (int seconds = 1; !ended; ) {
+        long taken = pagesTaken.get();
+        session.pause(Duration.ofSeconds(seconds));
+        BooleanSupplier idle =
+            () -> !ended && pagesTaken.get() == taken && received.state() == Future.State.SUCCESS;
+        if (idle.getAsBoolean() && session.isServerFull()) {
+          while (idle.getAsBoolean() && backlog.hasRoom()) {
+            setPageAside();
+          }
+        }
+        seconds = idle.getAsBoolean() ? Math.min(2 * seconds, MOST_SECONDS_BETWEEN_LOOKS) : 1;
+      }
+    } catch (SQLException _) {
+      // It has been closed.
+    }
+  }
+
+  private synchronized void setPageAside() {
+    try {
+      List<ByteBuffer> rows = receive(() -> true);
+      if (!rows.isEmpty()) {
+        backlog.add(rows);
+      }
+    } catch (SQLException | RuntimeException | OutOfMemoryError e) {
+      failure = e instanceof SQLException sent ? session.failure(sent) : SqlException.from(e);
+      ended = true;
+      session.disconnect();
+    }
+    room.complete(true);
+  }
+
+  /** The server sends a message for each row. Empty at the end. */
+  private List<ByteBuffer> receive(BooleanSupplier wanted) throws SQLException {
+    int header = 0;
+    if (copy == null) {
+      begin();
+      copy = session.copy(sql);
+      header = HEADER_BYTES;
+    }
+    List<ByteBuffer> rows = new ArrayList<>();
+    for (int bytes = 0; !ended && bytes < PAGE_BYTES && rows.size() < PAGE_ROWS; header = 0) {
+      if (announced > 0) {
+        if (!rows.isEmpty()) {
+          break;
+        }
+        awaitRoom(announced, wanted);
+        announced = 0;
+      }
+      byte[] message = session.read(copy);
+      if (message == null) {
+        ended = true;
+        if (snapshot != null && snapshot.checked()) {
+          new SnapshotCheck(session).requireTablesUnchanged();
+        }
+        session.disconnect();
+      } else if (message.length - header > TRAILER_BYTES) {
+        // A row begins with its number of values, and the length of the first.
+        ByteBuffer row = ByteBuffer.wrap(message).position(header + Short.BYTES + Integer.BYTES);
+        int wholeMegabytes = row.getInt();
+        if (wholeMegabytes > 0) {
+          announced = wholeMegabytes + 1;
+        } else {
+          rows.add(row);
+          bytes += message.length;
+        }
+      }
+    }
+    return rows;
+  }
+
+  private void awaitRoom(int megabytes, BooleanSupplier wanted) throws SQLException {
+    if (megabytes > MOST_ROW_MEGABYTES) {
       throw new SqlException(
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a row of \"%s\" is longer than %d MB"
               .formatted(scan.source().name(), MOST_ROW_MEGABYTES));
     }
-    while (!asked || !ROOM.tryAcquire(announced)) {
+    while (!wanted.getAsBoolean() || !ROOM.tryAcquire(megabytes)) {
       session.pause(Duration.ofMillis(5));
     }
-    int taken = announced;
-    announced = 0;
     // A stalled server or an idle client must not keep the room from others.
     room = new CompletableFuture<Boolean>().completeOnTimeout(true, 10, TimeUnit.SECONDS);
-    var _ = room.thenRun(() -> ROOM.release(taken));
+    var _ = room.thenRun(() -> ROOM.release(megabytes));
   }
 
   /** The exporter cannot lock the tables that a view's or a policy's functions read. */
@@ -173,6 +235,7 @@ final class CopyPages implements PageSource {
       return null;
     }
     asked = false;
+    pagesTaken.incrementAndGet();
     received = receiveSoon();
     Block[] blocks = new Block[scan.columns().size()];
     for (int i = 0; i < blocks.length; i++) {
@@ -197,7 +260,7 @@ final class CopyPages implements PageSource {
   }
 
   /** Takes the next value of each row. */
-  @SuppressWarnings("ByteBufferBackingArray") // Each buffer wraps a whole array.
+  @SuppressWarnings("ByteBufferBackingArray") // No buffer is a slice.
   private Block decode(Column column, List<ByteBuffer> rows) {
     SqlType type = column.type();
     BlockBuilder out =

@@ -12,6 +12,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -71,7 +72,7 @@ public final class ExportedSnapshot implements AutoCloseable {
                 .source()
                 .at(
                     new ScanSource.Remote.Snapshot(
-                        exported, each.parts, each.rows, each.read.limit(), checked)));
+                        exported, each.parts, each.rows, each.read.limit(), checked, scans > 1)));
       }
       return sources;
     } catch (SQLException e) {
@@ -124,8 +125,7 @@ public final class ExportedSnapshot implements AutoCloseable {
     Map<String, List<String>> known = read.source().enums();
     return read.selected()
         .map(Column::name)
-        .allMatch(
-            name -> !known.containsKey(name) || known.get(name).equals(now.enums().get(name)));
+        .allMatch(name -> Objects.equals(known.get(name), now.enums().get(name)));
   }
 
   private static List<List<Object>> identities(ScanSource.Remote source) {

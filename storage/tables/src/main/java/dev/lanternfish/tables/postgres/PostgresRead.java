@@ -67,6 +67,11 @@ public record PostgresRead(
     return new PostgresRead(PostgresTable.through(server, source), columns, condition, limit);
   }
 
+  /** What a job knows its copy by. It may learn the labels of enums after it has made that. */
+  public PostgresRead withoutLabels() {
+    return new PostgresRead(source.withEnums(Map.of()), columns, condition, limit);
+  }
+
   private static long limitIn(Fragment fragment) {
     return fragment
         .root()

@@ -123,7 +123,8 @@ public final class PostgresSchema {
                   first.table,
                   first.oid,
                   0,
-                  columns.stream().map(Found::attribute).toList())
+                  columns.stream().map(Found::attribute).toList(),
+                  true)
               .source(
                   columns.stream().map(Found::column).toList(),
                   columns.stream()

@@ -63,6 +63,7 @@ final class PostgresSession implements AutoCloseable {
   private final PostgresServer server;
   private final String password;
   private @Nullable BaseConnection connection;
+  private boolean disconnected;
   private boolean closed;
 
   /** Whether the server may still be working on a query. */
@@ -129,6 +130,15 @@ final class PostgresSession implements AutoCloseable {
       pause(
           Duration.ofMillis(
               ThreadLocalRandom.current().nextLong(100, 1000 + waited.elapsed().toMillis() / 20)));
+    }
+  }
+
+  /** Whether another reader would have to wait now. It tries a second connection. */
+  boolean isServerFull() {
+    try (BaseConnection another = connect()) {
+      return !ServerRoom.FOR_READER.isLeftBy(another);
+    } catch (SQLException e) {
+      return SqlState.TOO_MANY_CONNECTIONS.code().equals(e.getSQLState());
     }
   }
 
@@ -276,11 +286,17 @@ final class PostgresSession implements AutoCloseable {
   /** Ends the transaction and cancels its query, without waiting for the server. */
   @Override
   public synchronized void close() {
-    if (!closed && connection != null) {
+    disconnect();
+    closed = true;
+  }
+
+  /** The same, but {@link #pause} still works. */
+  synchronized void disconnect() {
+    if (!disconnected && connection != null) {
       QueryExecutor link = connection.getQueryExecutor();
       Thread.startVirtualThread(() -> hangUp(link));
     }
-    closed = true;
+    disconnected = true;
   }
 
   private void hangUp(QueryExecutor link) {

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import com.google.common.io.MoreFiles;
@@ -15,7 +17,9 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.LocalPorts;
-import dev.lanternfish.knownbugs.KnownBug;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.Change;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -1032,23 +1036,53 @@ class PostgresCatalogTest {
   }
 
   /** A job's record of an enum without labels is what 0.4.0 kept of any enum. */
-  @KnownBug("Z3540")
   @Test
   void aJobThatKnowsNoLabelsDoesNotOrderThemAsText() throws Exception {
     server.run(
         """
-        CREATE TYPE size AS ENUM ();
-        CREATE TABLE parcels AS SELECT NULL::size AS s, 0 AS n;
+        CREATE TYPE size AS ENUM ('small', 'medium', 'large');
+        CREATE TABLE parcels AS SELECT unnest(enum_range(NULL::size)) AS s, 0 AS n;
         CREATE VIEW sized AS SELECT s FROM parcels WHERE 1 / n = 1""");
-    admin.run("SUBMIT JOB largest AS CREATE TABLE largest AS SELECT max(s) FROM ops.public.sized");
+    admin.run(
+        "SUBMIT JOB largest AS CREATE TABLE largest AS SELECT max(s), count(*) FROM ops.public.sized WHERE s > 'small'");
     assertFails(admin, "WAIT FOR JOB largest", "58030");
-    server.run("ALTER TYPE size ADD VALUE 'small'; ALTER TYPE size ADD VALUE 'large'");
-    server.run("DELETE FROM parcels; INSERT INTO parcels VALUES ('small', 1), ('large', 1)");
+    forgetLabels("largest");
+    server.run("UPDATE parcels SET n = 1");
 
     admin.run("RESUME JOB largest");
     admin.run("WAIT FOR JOB largest");
 
-    assertThat(rows("TABLE largest")).isEqualTo("large");
+    assertThat(rows("TABLE largest")).isEqualTo("large|2");
+  }
+
+  /** Leaves a job's record of its tables as 0.4.0 wrote it. */
+  private static void forgetLabels(String job) {
+    var catalog = new Catalog(new DirectoryStore(cluster.dir().resolve("store")));
+    String key = "job-definition/" + job;
+    ObjectNode definition = catalog.snapshot().get(key, ObjectNode.class).orElseThrow().deepCopy();
+    for (JsonNode source : definition.findParents("enums")) {
+      String table = source.get("table").asText().replace(",\"labelled\":true", "");
+      assertThat(table).doesNotContain("labelled");
+      ((ObjectNode) source).put("table", table).remove("enums");
+    }
+    catalog.commit(_ -> Change.NONE.put(key, definition));
+  }
+
+  @Test
+  void aJobFailsIfItsEnumGetsItsFirstLabels() throws Exception {
+    server.run(
+        """
+        CREATE TYPE weight AS ENUM ();
+        CREATE TABLE crates AS SELECT NULL::weight AS w, 0 AS n;
+        CREATE VIEW weighed AS SELECT w FROM crates WHERE 1 / n = 1""");
+    admin.run("SUBMIT JOB heavy AS CREATE TABLE heavy AS SELECT max(w) FROM ops.public.weighed");
+    assertFails(admin, "WAIT FOR JOB heavy", "58030");
+    server.run("ALTER TYPE weight ADD VALUE 'light'; ALTER TYPE weight ADD VALUE 'heavy'");
+    server.run("DELETE FROM crates; INSERT INTO crates VALUES ('light', 1), ('heavy', 1)");
+
+    admin.run("RESUME JOB heavy");
+
+    assertFails(admin, "WAIT FOR JOB heavy", "55000");
   }
 
   @Test
@@ -1069,10 +1103,50 @@ class PostgresCatalogTest {
     joinUnderLimit(3, 3, "60s");
   }
 
-  @KnownBug("Z3547")
   @Test
   void theSidesOfAJoinTakeTurnsAtOneConnection() throws Exception {
     joinUnderLimit(2, 8, "25s");
+  }
+
+  @Test
+  void rowsThatWaitedOnTheDiskAreUnchanged() throws Exception {
+    server.run(
+        """
+        CREATE USER crowd PASSWORD '%s' CONNECTION LIMIT 2 IN ROLE pg_read_all_data;
+        CREATE VIEW mixed AS SELECT id, nullif(id %% 7, 0) AS n, ARRAY[id, NULL] AS list,
+          repeat(md5(id::text), CASE WHEN id %% 30000 = 0 THEN 70000 ELSE abs(hashint4(id)) %% 40 END) AS body
+        FROM generate_series(1, 200000) id"""
+            .formatted(PASSWORD));
+    admin.run(catalogSql("crowd", uri("crowd"), "OPS_PASSWORD"));
+    String query = "SELECT m.* FROM %1$s.mixed m JOIN %1$s.small s ON s.id = 1 + m.id %% 3";
+    try (Sql session = cluster.connect()) {
+      session.run("BEGIN; DECLARE c CURSOR FOR " + query.formatted("crowd.public"));
+      long hash = hashOf(session.rows("FETCH 1 FROM c"));
+      await()
+          .until(
+              () ->
+                  server.number("SELECT count(*) FROM pg_stat_activity WHERE usename = 'crowd'")
+                      == 1);
+      hash += hashOfRest(session);
+
+      server.run("BEGIN; DECLARE c CURSOR FOR " + query.formatted("public"));
+      assertThat(hash).isEqualTo(hashOfRest(server));
+    } finally {
+      server.run("ROLLBACK");
+      admin.run("DROP CATALOG crowd");
+    }
+  }
+
+  private static long hashOfRest(Sql session) throws SQLException {
+    long hash = 0;
+    for (List<List<String>> rows; !(rows = session.rows("FETCH 10000 FROM c")).isEmpty(); ) {
+      hash += hashOf(rows);
+    }
+    return hash;
+  }
+
+  private static long hashOf(List<List<String>> rows) {
+    return rows.stream().mapToLong(List::hashCode).sum();
   }
 
   /** Either side may connect first, so it tries several times. */

@@ -1,12 +1,20 @@
 package dev.lanternfish.acceptance.dialect;
 
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import dev.lanternfish.acceptance.Postgres;
 import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.upgrade.Upgrade;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.Change;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -327,5 +335,64 @@ class VolatileFunctionsTest {
     otherWritesGoThrough(
         "INSERT INTO notes SELECT id + mark, 0 FROM other, (SELECT next_id() AS mark LIMIT 1) w",
         "1:0 2:0 4:0 5:0 6:0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+      max(id) + 1 FROM notes | SELECT old(0), id FROM other
+      max(id) FROM notes | SELECT old(0) + 1, id FROM other
+      count(*) FROM notes | SELECT id, 0 FROM other WHERE old(0) < 3
+      max(id) FROM notes WHERE id = x | SELECT 7, 0 FROM other WHERE old(7 + id / 9) IS NULL
+      """)
+  void anUpgradedFunctionThatMayBeVolatileMustBeDeclaredAgain(String body, String rows)
+      throws Exception {
+    defineOld(body);
+    upgradeOld();
+
+    assertFails(sql, "INSERT INTO notes " + rows, "0A000").hasMessageContaining("earlier release");
+    sql.run("SUBMIT JOB nightly AS INSERT INTO notes " + rows);
+    assertFails(sql, "WAIT FOR JOB nightly", "0A000");
+
+    defineOld(body);
+    sql.run("RESUME JOB nightly");
+    sql.run("WAIT FOR JOB nightly");
+    sql.run("DROP JOB nightly");
+    assertThat(sql.number("SELECT count(*) FROM notes")).isEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"coalesce(max(id), 0) FROM notes", "id FROM notes WHERE n = x ORDER BY id DESC"})
+  void anUpgradedWatermarkStaysStable(String body) throws Exception {
+    defineOld(body);
+    upgradeOld();
+
+    sql.run("INSERT INTO notes SELECT id + 1, 1 FROM other WHERE id + 1 > old(0)");
+
+    assertThat(notes()).containsExactly(List.of("1:0 2:0 3:1 4:1"));
+  }
+
+  private void defineOld(String body) throws SQLException {
+    sql.run(
+        "CREATE OR REPLACE FUNCTION old(x int) RETURNS int STABLE LANGUAGE sql AS 'SELECT %s'"
+            .formatted(body));
+  }
+
+  private static void upgradeOld() {
+    var catalog = new Catalog(new DirectoryStore(CLUSTER.dir().resolve("store")));
+    String prefix = Keyspace.RELATIONS.key("");
+    for (var entry : catalog.snapshot().list(prefix, ObjectNode.class).entrySet()) {
+      if (entry.getValue().path("name").asText().startsWith("old")) {
+        String key = prefix + entry.getKey();
+        var earlier = new Catalog(new InMemoryStore());
+        earlier.commit(_ -> Change.NONE.put(key, entry.getValue()));
+        ObjectNode upgraded =
+            earlier.commit(Upgrade.STEPS::changeOf).get(key, ObjectNode.class).orElseThrow();
+        catalog.commit(_ -> Change.NONE.put(key, upgraded));
+      }
+    }
   }
 }
