@@ -3,9 +3,18 @@ Status: open
 Found by: an independent tester (a model), on others' leads
 Test: `CatalogTest.aCommitSucceedsThoughADeadNodeOfTheStoreHoldsTheHeadsLock`
 
-After 2 of 8 restarts of the node that the cluster talks to, no insert succeeded for 70 s and 116 s, though MinIO took new keys. No row was lost.
+After 2 of 8 kills of the node that the cluster talks to, no insert succeeded for 70 s and 116 s, though MinIO took new keys. Another independent tester (a model) saw 76 and 77 s.
+The finder's script still shows it: 114 s, in which ten inserts failed with 58030 or 08007, and none with 40001. No row was lost.
 
-The cause is not proved. The finder's guess is that the dead node leaves read locks on the keys that coordinators poll: the head, and the log's next number. The test stages that guess, and is no reproduction.
-If it is right, a fix needs commits that write no key which is polled. None was tried.
+**Cause.** MinIO's other nodes keep a dead node's locks until a sweep, once a minute, finds them a minute old. We showed that without Lanternfish: one client sent requests to one of four nodes, which was then killed and started again.
 
-Another independent tester (a model) saw it again in two of three runs on a distributed MinIO, for 76 and 77 s.
+| The client | Kills that left its key locked | MinIO's list of locks showed | The key then took | For |
+|---|---|---|---|---|
+| read a missing key | 6 of 9 | a read lock of the dead node | reads, and no write | 97 to 118 s |
+| created new keys, which nobody read | 6 of 9 | a write lock of the dead node | neither | 96 to 117 s |
+
+**Why it stays open.** The proposed fix was a commit that writes no key which is polled. The second row refutes that: a commit's own write locks its key, whatever the key is.
+The next commit must learn whether that write landed, and MinIO does not say until the lock is gone. Writing several keys at once locks them all.
+What is left is a consensus protocol over several keys that are written one after another, which would replace the catalog's log and add round trips to every commit. It was not built.
+
+A commit that waited 150 s, and not 60, would pass the test and spare the errors. It would not shorten the stop, and would keep every statement that long on a store that is really gone.

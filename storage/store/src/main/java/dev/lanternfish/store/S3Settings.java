@@ -125,7 +125,7 @@ public final class S3Settings {
         StsClient.builder()
             .region(Region.of(region()))
             .credentialsProvider(AnonymousCredentialsProvider.create())
-            .httpClientBuilder(S3Store.http());
+            .httpClientBuilder(S3Clients.http());
     String url = first("AWS_ENDPOINT_URL_STS", "AWS_ENDPOINT_URL");
     return StsWebIdentityTokenFileCredentialsProvider.builder()
         .stsClient((url == null ? sts : sts.endpointOverride(URI.create(url))).build())

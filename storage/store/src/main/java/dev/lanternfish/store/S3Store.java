@@ -17,7 +17,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -26,20 +25,10 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
-import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
-import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.SdkHttpClient;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.http.apache5.ProxyConfiguration;
-import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -57,15 +46,8 @@ public final class S3Store implements ObjectStore {
   /** Once an object has proved to be lost, others may be too, and are not each waited for. */
   private static final Duration BELIEF = Duration.ofMinutes(1);
 
-  private static final int ATTEMPTS = 6;
-
-  /** Large statements can take only half of them. */
-  private static final int CONNECTIONS = 2 * AdaptiveLimit.MOST;
-
   private static final int KEYS_PER_DELETE = 1000;
   private static final int FORBIDDEN = 403;
-  private static final int DISCONNECTED = 499;
-  private static final int CONFLICT = 409;
   private static final int PRECONDITION_FAILED = 412;
   private static final int RANGE_NOT_SATISFIABLE = 416;
   private static final int NOT_IMPLEMENTED = 501;
@@ -83,7 +65,7 @@ public final class S3Store implements ObjectStore {
 
   /** Takes a prefix that is empty or ends with a slash. Makes no request. */
   public S3Store(String bucket, String prefix, S3Settings settings) {
-    this(bucket, prefix, settings, client(settings), null);
+    this(bucket, prefix, settings, S3Clients.client(settings), null);
   }
 
   private S3Store(
@@ -104,88 +86,8 @@ public final class S3Store implements ObjectStore {
    * statements yield it while it is busy, since its servers may be the store's too.
    */
   public static S3Store onSharedConnections(String bucket, S3Settings settings) {
-    S3ClientBuilder builder = builder(settings).httpClient(Shared.HTTP);
-    builder.overrideConfiguration(
-        builder.overrideConfiguration().toBuilder()
-            .scheduledExecutorService(Shared.TIMERS)
-            .build());
-    S3Client client = builder.build();
     return new S3Store(
-        bucket,
-        "",
-        settings,
-        settings.keySource() instanceof S3Settings.KeySource keys
-            ? new RenewingClient(client, keys)
-            : client,
-        new StoreGate());
-  }
-
-  private static final class Shared {
-    /** So many that a bucket which hangs leaves enough for the others. */
-    static final SdkHttpClient HTTP = http().maxConnections(64 * CONNECTIONS).build();
-
-    static final ScheduledThreadPoolExecutor TIMERS =
-        new ScheduledThreadPoolExecutor(
-            1,
-            Thread.ofPlatform()
-                .name("s3-timers")
-                .daemon()
-                .inheritInheritableThreadLocals(false)
-                .factory());
-
-    static {
-      TIMERS.setRemoveOnCancelPolicy(true);
-    }
-  }
-
-  static S3Client client(S3Settings settings) {
-    return builder(settings).httpClientBuilder(http().maxConnections(CONNECTIONS)).build();
-  }
-
-  private static S3ClientBuilder builder(S3Settings settings) {
-    S3ClientBuilder builder =
-        S3Client.builder()
-            .credentialsProvider(settings.credentials())
-            .region(Region.of(settings.region()))
-            .defaultsMode(DefaultsMode.STANDARD)
-            // Many S3-compatible stores reject the SDK's trailing checksums.
-            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(false))
-            .overrideConfiguration(
-                options ->
-                    options
-                        .defaultProfileFile(ProfileFile.aggregator().build())
-                        .apiCallAttemptTimeout(Duration.ofSeconds(60))
-                        .retryStrategy(
-                            AwsRetryStrategy.standardRetryStrategy().toBuilder()
-                                .maxAttempts(ATTEMPTS)
-                                .circuitBreakerEnabled(false)
-                                .retryOnException(S3Store::isPassing)
-                                .build()));
-    URI endpoint = settings.endpoint();
-    return endpoint == null ? builder : builder.endpointOverride(endpoint).forcePathStyle(true);
-  }
-
-  /**
-   * Amazon's answer to a conditional PUT while another for the same key is undecided, or MinIO's
-   * when it loses a node in a request.
-   */
-  private static boolean isPassing(Throwable failure) {
-    return failure instanceof S3Exception reply
-        && (reply.statusCode() == CONFLICT || reply.statusCode() == DISCONNECTED);
-  }
-
-  static Apache5HttpClient.Builder http() {
-    return Apache5HttpClient.builder()
-        .connectionTimeout(Duration.ofSeconds(3))
-        .socketTimeout(Duration.ofSeconds(15))
-        .expectContinueEnabled(false)
-        .proxyConfiguration(
-            ProxyConfiguration.builder()
-                .useEnvironmentVariableValues(false)
-                .useSystemPropertyValues(false)
-                .build());
+        bucket, "", settings, S3Clients.onSharedConnections(settings), new StoreGate());
   }
 
   @Override

@@ -134,7 +134,7 @@ class S3StoreTest extends ObjectStoreContract {
   @Test
   void aVersionedBucketKeepsOneVersionOfTheHead() {
     minio.createBucket("versioned");
-    try (S3Client client = S3Store.client(minio.settings());
+    try (S3Client client = S3Clients.client(minio.settings());
         ObjectStore store = ObjectStores.open("s3://versioned", minio.settings())) {
       client.putBucketVersioning(
           bucket -> bucket.bucket("versioned").versioningConfiguration(it -> it.status("Enabled")));
@@ -154,7 +154,7 @@ class S3StoreTest extends ObjectStoreContract {
 
   @Test
   void aBucketWithObjectLockTakesCommits() {
-    try (S3Client client = S3Store.client(minio.settings());
+    try (S3Client client = S3Clients.client(minio.settings());
         ObjectStore store = ObjectStores.open("s3://locked", minio.settings())) {
       client.createBucket(bucket -> bucket.bucket("locked").objectLockEnabledForBucket(true));
       client.putObjectLockConfiguration(

@@ -7,7 +7,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
@@ -193,18 +192,5 @@ class FileExportTest implements OutsideCommit.Host {
         .isInstanceOfSatisfying(
             SqlException.class, e -> assertThat(e.state().code()).isEqualTo("08007"));
     assertThat(file.read()).asString(UTF_8).isEqualTo("newer");
-  }
-
-  @Test
-  @KnownBug("Z3504")
-  void aCompletionThatDestroysTheOldFileStillLeavesOne() {
-    assertThat(
-            afterTakeover(
-                request -> {
-                  var attempt = (CommitAttempt.File) request.attempt();
-                  bucket.exports().discard(file.key(), requireNonNull(attempt.token()).id());
-                  bucket.delete(file.key());
-                }))
-        .isIn("yesterday", "try 2");
   }
 }

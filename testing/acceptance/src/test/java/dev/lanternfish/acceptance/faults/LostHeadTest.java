@@ -23,7 +23,8 @@ class LostHeadTest {
                 "cut-writes",
                 "--minio=" + TestCluster.tool("minio"),
                 "--kills=5",
-                "--cuts=4")
+                "--cuts=4",
+                "--exports=40")
             .redirectErrorStream(true)
             .redirectOutput(output.toFile());
     command.environment().put("CLASSPATH", System.getProperty("java.class.path"));
@@ -31,7 +32,8 @@ class LostHeadTest {
     try {
       int status = bench.waitFor();
 
-      assertThat(Files.readString(output)).contains(" 0 lost, 0 doubled; errors: []");
+      assertThat(Files.readString(output))
+          .contains(" 0 lost, 0 doubled; errors: []", ", 0 files lost");
       assertThat(status).isZero();
     } finally {
       bench.descendants().forEach(ProcessHandle::destroyForcibly);

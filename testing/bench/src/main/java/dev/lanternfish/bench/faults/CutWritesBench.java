@@ -29,13 +29,14 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 @Command(
     name = "cut-writes",
     description =
-        "Cut off PUTs to a MinIO of four nodes while clients insert, kill the coordinators in some, and check every row. Needs unshare and ip.")
+        "Cut off PUTs to a MinIO of four nodes while clients insert, kill the coordinators in some, and check every row. Cut off exports too. Needs unshare and ip.")
 public final class CutWritesBench implements Callable<Integer> {
   private static final int COORDINATORS = 2;
   private static final int CLIENTS = 4;
@@ -55,6 +56,9 @@ public final class CutWritesBench implements Callable<Integer> {
 
   @Option(names = "--cuts", description = "Further cuts before each of those.")
   int cuts = 4;
+
+  @Option(names = "--exports", description = "Exports that are cut off first.")
+  int exports = 100;
 
   @Option(names = "--drives", description = "Of all four nodes together.")
   int drives = 16;
@@ -84,8 +88,11 @@ public final class CutWritesBench implements Callable<Integer> {
             new StoreNodes(
                 minio, scratch.dir().resolve("minio"), Network.STORE, StoreNodes.COUNT, drives)) {
       NodeConfig.Store store = nodes.start();
-      String paths = store.location().substring("s3:/".length()) + "/" + keys;
-      try (var relay = new CuttingRelay(requireNonNull(store.s3Endpoint()), paths)) {
+      boolean exportsHold = CutExports.check(store, exports);
+      Pattern puts =
+          Pattern.compile(
+              "PUT " + store.location().substring("s3:/".length()) + "/" + keys, Pattern.LITERAL);
+      try (var relay = new CuttingRelay(requireNonNull(store.s3Endpoint()), puts)) {
         LocalCluster cluster = scratch.cluster();
         cluster.up(
             ClusterShape.onFreePorts(scratch.dir(), 1, COORDINATORS)
@@ -99,7 +106,7 @@ public final class CutWritesBench implements Callable<Integer> {
               .forEach(System.out::println);
           throw e;
         }
-        return report(cluster) ? 0 : 1;
+        return report(cluster) && exportsHold ? 0 : 1;
       }
     }
   }

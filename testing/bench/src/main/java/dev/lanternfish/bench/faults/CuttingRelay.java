@@ -23,7 +23,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A relay to an S3 store that cuts off PUTs. It sends the whole request on, and closes the
+ * A relay to an S3 store that cuts off writes. It sends the whole request on, and closes the
  * connection shortly before the reply is due, while the store is putting the object in place.
  */
 final class CuttingRelay implements AutoCloseable {
@@ -35,12 +35,12 @@ final class CuttingRelay implements AutoCloseable {
   private final Queue<Cut> cuts = new ConcurrentLinkedQueue<>();
   private final AtomicLong medianNanos = new AtomicLong(Duration.ofMillis(10).toNanos());
   private final URI store;
-  private final String watched;
+  private final Pattern watched;
 
-  /** Takes the start of the paths whose PUTs can be cut. */
-  CuttingRelay(URI store, String pathPrefix) throws IOException {
+  /** Takes the start of the requests that can be cut, such as {@code PUT /bucket/key}. */
+  CuttingRelay(URI store, Pattern watched) throws IOException {
     this.store = store;
-    watched = "PUT " + pathPrefix;
+    this.watched = watched;
     Thread.startVirtualThread(this::accept);
   }
 
@@ -48,7 +48,7 @@ final class CuttingRelay implements AutoCloseable {
     return URI.create("http://127.0.0.1:" + listener.getLocalPort());
   }
 
-  /** Cuts one of the next few PUTs, and completes with the outcome of a step that gets its path. */
+  /** Cuts one of the next few, and completes with the outcome of a step that gets its path. */
   CompletableFuture<Boolean> cutSoon(Predicate<String> beforeClientKnows) {
     var cut = new Cut(beforeClientKnows, new CompletableFuture<>());
     cuts.add(cut);
@@ -86,12 +86,10 @@ final class CuttingRelay implements AutoCloseable {
         String head = readHead(in);
         Matcher length = LENGTH.matcher(head);
         byte[] body = in.readNBytes(length.find() ? Integer.parseInt(length.group(1)) : 0);
-        Cut cut =
-            head.startsWith(watched) && ThreadLocalRandom.current().nextInt(3) == 0
-                ? cuts.poll()
-                : null;
+        boolean isWatched = watched.matcher(head).lookingAt();
+        Cut cut = isWatched && ThreadLocalRandom.current().nextInt(3) == 0 ? cuts.poll() : null;
         cutting = cut != null;
-        timedSince.set(head.startsWith(watched) ? System.nanoTime() : 0);
+        timedSince.set(isWatched ? System.nanoTime() : 0);
         try {
           server.getOutputStream().write(head.getBytes(ISO_8859_1));
           server.getOutputStream().write(body);

@@ -1,8 +1,9 @@
 package dev.lanternfish.bench.faults;
 
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The clients that a full run has beyond those of the short one.
@@ -63,12 +64,28 @@ record Extras(Client.Work setUp, List<Repeated> repeated, List<Load.Step> inCalm
             Extras::checkBooks));
   }
 
+  /** Takes a folder that all nodes can read. */
+  Extras withLoads(Path folder) {
+    Inbox inbox = new Inbox(folder);
+    Repeated loading = new Repeated(Duration.ofSeconds(2), inbox::load);
+    return plus(
+        inbox::create,
+        List.of(new Repeated(Duration.ofSeconds(1), inbox::deliver), loading, loading, loading),
+        inbox::loadAll);
+  }
+
   Extras withSlowClient(Load.Step step) {
-    List<Repeated> moreRepeated = new ArrayList<>(repeated);
-    moreRepeated.add(new Repeated(Duration.ofSeconds(15), step));
-    List<Load.Step> moreInCalm = new ArrayList<>(inCalm);
-    moreInCalm.add(step);
-    return new Extras(setUp, moreRepeated, moreInCalm);
+    return plus(_ -> {}, List.of(new Repeated(Duration.ofSeconds(15), step)), step);
+  }
+
+  private Extras plus(Client.Work moreSetUp, List<Repeated> clients, Load.Step stepInCalm) {
+    return new Extras(
+        sql -> {
+          setUp.run(sql);
+          moreSetUp.run(sql);
+        },
+        Stream.concat(repeated.stream(), clients.stream()).toList(),
+        Stream.concat(inCalm.stream(), Stream.of(stepInCalm)).toList());
   }
 
   /** One after another, since a conflict would be a fair reason to fail. */

@@ -154,6 +154,7 @@ public final class FaultsBench implements Callable<Integer> {
       ClusterShape shape = ClusterShape.onFreePorts(scratch.dir(), workers, coordinators);
       LocalCluster cluster = scratch.cluster();
       cluster.up(store == null ? shape : shape.withStore(store.start()));
+      Extras extras = Extras.full(quota).withLoads(scratch.dir().resolve("inbox"));
       try {
         return FaultCheck.run(
             Logins.of(cluster),
@@ -162,9 +163,9 @@ public final class FaultsBench implements Callable<Integer> {
             seed,
             new LocalFaults(new Testbed(cluster, model, lan, store), chosenFaults(), seed),
             lan == null
-                ? Extras.full(quota)
-                : Extras.full(quota)
-                    .withSlowClient(new Vanisher(lan, cluster.nodes(Role.COORDINATOR))::vanish));
+                ? extras
+                : extras.withSlowClient(
+                    new Vanisher(lan, cluster.nodes(Role.COORDINATOR))::vanish));
       } finally {
         saveLogs(cluster);
       }
