@@ -359,11 +359,11 @@ public final class LeasedPermits implements Permits {
           finished = true;
           long now = clock.getAsLong();
           meter(QuotaLimit.TOKENS_PER_MINUTE).settle(startCooling(now, 0), tokens, counted, now);
-          forecast.closed(estimate, counted);
+          forecast.closed(estimate, tokens, counted);
           tokenPace.correct(counted - paced);
           Meter written = meter(QuotaLimit.OUTPUT_TOKENS_PER_MINUTE);
           written.settle(written.startCooling(output.kept(), now), output.kept(), produced, now);
-          outputForecast.closed(output.kept(), produced);
+          outputForecast.closed(output.kept(), output.kept(), produced);
           outputPace.correct(produced - output.paced());
           if (hungUp && allowance.granted().inFlight() < QuotaLimit.UNLIMITED) {
             meter(QuotaLimit.IN_FLIGHT).startCooling(1, now + HANG_UP_SEEN);

@@ -19,11 +19,12 @@ final class TokenForecast {
     return taken == 0 ? tokens : Math.round(tokens * counted / taken);
   }
 
-  void closed(long tokens, long countedTokens) {
+  /** Ends a request, whose permit was for {@code heldTokens}. */
+  void closed(long tokens, long heldTokens, long countedTokens) {
     open -= tokens;
     taken += (tokens - taken) * NEWEST;
     counted += (countedTokens - counted) * NEWEST;
-    shortfall += (Math.max(0, countedTokens - tokens) - shortfall) * NEWEST;
+    shortfall += (Math.max(0, countedTokens - heldTokens) - shortfall) * NEWEST;
   }
 
   /** The room to keep for tokens that the open requests may have beyond their permits. */

@@ -74,7 +74,8 @@ record BatchLine(
   TokenLoad load(Prompt prompt) {
     long bytes = texts.stream().mapToLong(text -> text.length).sum();
     long tokens = prompt.inputTokens(keys.size(), bytes);
-    return new TokenLoad(tokens, tokens, prompt.mostInputTokens(keys.size(), bytes), cap, cap);
+    long most = prompt.mostInputTokens(keys.size(), bytes);
+    return new TokenLoad(tokens, tokens, most, most, cap, cap);
   }
 
   /** Each gateway of a pool may have its own name for the model. */

@@ -30,6 +30,9 @@ final class TokenUse {
   /** A request that is abandoned before any answer has been seen still costs something. */
   private static final int CAPS_PER_UNKNOWN_ANSWER = 8;
 
+  /** The most for an attachment is over 30 times the usual, and depends mainly on the model. */
+  private static final int TIMES_LIKELY_ATTACHMENT = 4;
+
   private final Model model;
   private final RemoteModel.Habits habits;
   private final int[] answersByStep = new int[STEPS];
@@ -59,7 +62,7 @@ final class TokenUse {
   }
 
   TokenLoad load(Prompt prompt, int rows, long textBytes, boolean mayCut) {
-    return load(prompt, rows, textBytes, prompt.mostInputTokens(rows, textBytes), mayCut);
+    return load(prompt, rows, textBytes, prompt.mostInputTokens(rows, textBytes), 0, mayCut);
   }
 
   /** For one input with attachments. Those cost too much to risk asking twice under a small cap. */
@@ -68,24 +71,26 @@ final class TokenUse {
         prompt,
         1,
         size.asTextBytes(),
-        prompt.mostInputTokens(1, size.textBytes()) + size.tokens().most(),
+        prompt.mostInputTokens(1, size.textBytes()), size.tokens().most(),
         false);
   }
 
-  private TokenLoad load(Prompt prompt, int rows, long textBytes, long most, boolean mayCut) {
+  private TokenLoad load(Prompt prompt, int rows, long textBytes, long mostText, long mostAttached, boolean mayCut) {
+    long most = mostText + mostAttached;
     long nominal = prompt.inputTokens(rows, textBytes);
     long likely = Math.min(most, (long) Math.ceil(nominal * density));
+    long dense = Math.min(most, mostText + TIMES_LIKELY_ATTACHMENT * likely);
     int cap = prompt.fullCap(rows, textBytes);
     long output =
         Double.isNaN(outputPerRow)
             ? cap / CAPS_PER_UNKNOWN_ANSWER
             : Math.min(cap, Math.round(outputPerRow * rows));
-    TokenLoad full = new TokenLoad(nominal, likely, most, output, cap);
+    TokenLoad full = new TokenLoad(nominal, likely, dense, most, output, cap);
     if (!mayCut || capShare == 1 || !full.isBoundByTokens(model.gateway().quota())) {
       return full;
     }
     int learned = Math.min(cap, (int) Math.ceil(cap * capShare) + SPARE_TOKENS);
-    return new TokenLoad(nominal, likely, most, Math.min(output, learned), learned);
+    return new TokenLoad(nominal, likely, dense, most, Math.min(output, learned), learned);
   }
 
   /** A reply that a learned cap cut off is left out: the one that follows tells its length. */

@@ -44,6 +44,7 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
 
   private final Request request;
   private final Permits.Permit permit;
+  private final long spareTokens;
   private final Amount reserved;
   private final Prompt.Decoder decoder;
   private final Observer observer;
@@ -55,17 +56,22 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
   /** Whether this node may have ended it, so that the gateway has yet to hear of that. */
   private boolean hungUp;
 
+  /** Whether the gateway may have counted it without saying how. */
+  private boolean unanswered = true;
+
   private boolean ended;
 
   HttpAttempt(
       Request request,
       Permits.Permit permit,
+      long spareTokens,
       Amount reserved,
       Prompt.Decoder decoder,
       Observer observer,
       long now) {
     this.request = request;
     this.permit = permit;
+    this.spareTokens = spareTokens;
     this.reserved = reserved;
     this.decoder = decoder;
     this.observer = observer;
@@ -118,6 +124,7 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
 
   @Override
   public void replied(Reply reply) {
+    unanswered = false;
     Outcome outcome = decoder.decode(reply);
     long now = observer.nanos();
     TokenUsage usage = request.load().plausible(outcome.usage());
@@ -158,6 +165,7 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
 
   @Override
   public void turnedAway() {
+    unanswered = false;
     end(Bill.NOTHING);
     request.ended(new Outcome.Throttled(Duration.ZERO, ""), observer.nanos());
   }
@@ -175,13 +183,13 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
     pay(bill);
   }
 
-  /** A permit that has not been settled keeps only the tokens that were likely. */
+  /** A reply that has no usage counts the tokens that were likely. */
   private void finishPermit() {
-    long likely = request.load().weight(observer.tokenCounting());
+    long tokens = request.load().weight(observer.tokenCounting()) + (unanswered ? spareTokens : 0);
     if (hungUp) {
-      permit.hungUp(likely);
+      permit.hungUp(tokens);
     } else {
-      permit.settle(likely);
+      permit.settle(tokens);
     }
   }
 

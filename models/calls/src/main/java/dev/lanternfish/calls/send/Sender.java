@@ -9,6 +9,7 @@ import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.Health;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Permits;
+import dev.lanternfish.cluster.protocol.QuotaLimit;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Gateway;
@@ -38,8 +39,11 @@ public final class Sender {
   /** A write may follow its lease check this late, and still be within 2 s of a cancel. */
   private static final long LATEST_WRITE = MILLISECONDS.toNanos(400);
 
-  /** A larger reservation would leave the quota unused while it waits for room. */
-  private static final int MOST_SPARE_ONE_IN = 20;
+  /** More room for an attachment of unknown weight would leave the quota unused while it waits. */
+  private static final int UNKNOWN_ATTACHMENT_ONE_IN = 20;
+
+  /** A request does not wait for this part of a share, which may be kept for lost owners. */
+  private static final int NOT_AWAITED_ONE_IN = 8;
 
   private static final long RECENTLY = MILLISECONDS.toNanos(500);
   private static final long LONG_AGO = Long.MIN_VALUE / 2;
@@ -282,7 +286,7 @@ public final class Sender {
     }
     Quota quota = model.gateway().quota();
     long likely = weight(request.load());
-    long spare = source.knowsDensity() ? 0 : spareTokens(request.load());
+    long spare = spareTokens(request.load(), source);
     Permits.Permit permit = permits.tryAcquire(likely, spare, request.load().cap());
     if (permit == null) {
       lacksPermits = true;
@@ -307,20 +311,27 @@ public final class Sender {
         source, request.load().share(quota) / part, request.calls() / (HeadStart.CALLS * part));
     meters.sent(request.purpose());
     modelLimits.sent(model.remoteName(), now);
-    new HttpAttempt(request, permit, worstCase, encoded.decoder(), observer, now)
+    new HttpAttempt(request, permit, spare, worstCase, encoded.decoder(), observer, now)
         .send(account, source.tally(), transmitter, encoded.post());
     return Step.SENT;
   }
 
   /**
-   * A site's first requests would all be short by one factor, so they take the most that they can
-   * come to, until they are settled.
+   * No earlier text tells what this one counts, so a request holds the most that it can come to
+   * until its reply says. journal/token-limits.md has the cost.
    */
-  private long spareTokens(TokenLoad load) {
-    long likely = weight(load);
+  private long spareTokens(TokenLoad load, Source source) {
     long heaviest = permits.heaviestRequest();
-    long spare = Math.min(heaviest / MOST_SPARE_ONE_IN, Math.max(0, heaviest - likely));
-    return Math.clamp(load.mostWeight(permits.tokenCounting()) - likely, 0, spare);
+    if (heaviest == QuotaLimit.UNLIMITED) {
+      return 0;
+    }
+    Quota.TokenCounting rule = permits.tokenCounting();
+    long likely = load.weight(rule);
+    long most = load.denseWeight(rule);
+    if (!source.knowsDensity()) {
+      most = Math.clamp(likely + heaviest / UNKNOWN_ATTACHMENT_ONE_IN, most, load.mostWeight(rule));
+    }
+    return Math.max(0, Math.min(most, heaviest - heaviest / NOT_AWAITED_ONE_IN) - likely);
   }
 
   private static SqlException unpriced(Model model) {

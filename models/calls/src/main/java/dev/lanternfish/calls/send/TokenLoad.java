@@ -11,11 +11,12 @@ import dev.lanternfish.gateway.provider.TokenUsage;
  *
  * @param nominalInput one for four bytes, as gateways estimate on arrival
  * @param likelyInput corrected by what the gateway reported for earlier requests
+ * @param denseInput what it comes to if its texts take a token for each byte
  * @param mostInput what no tokenizer's count exceeds
  * @param cap the most that the reply may hold
  */
 public record TokenLoad(
-    long nominalInput, long likelyInput, long mostInput, long likelyOutput, int cap) {
+    long nominalInput, long likelyInput, long denseInput, long mostInput, long likelyOutput, int cap) {
   /** More than any system prompt that a gateway adds, or any reasoning beyond a cap. */
   private static final long MOST_HIDDEN_TOKENS = 250_000;
 
@@ -30,15 +31,19 @@ public record TokenLoad(
     return tokens >= cap
         ? this
         : new TokenLoad(
-            nominalInput, likelyInput, mostInput, Math.min(likelyOutput, tokens), tokens);
+            nominalInput, likelyInput, denseInput, mostInput, Math.min(likelyOutput, tokens), tokens);
   }
 
-  /** What to take from a token limit on sending. */
+  /** What it is likely to take from a token limit. */
   public long weight(Quota.TokenCounting rule) {
     return counted(rule, likelyInput, cap);
   }
 
-  /** The same, for texts whose density is not known. */
+  /** The most that it can take, but for attachments. */
+  long denseWeight(Quota.TokenCounting rule) {
+    return counted(rule, denseInput, cap);
+  }
+
   long mostWeight(Quota.TokenCounting rule) {
     return counted(rule, mostInput, cap);
   }

@@ -2,6 +2,8 @@ package dev.lanternfish.calls.simulation;
 
 import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.core.model.Quota;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.function.Consumer;
 import java.util.function.DoubleSupplier;
 import org.jspecify.annotations.Nullable;
@@ -9,11 +11,16 @@ import org.jspecify.annotations.Nullable;
 /** One gateway's quota, of which each owner gets its shards' share at an even pace. */
 final class Allowance {
   private static final long CATCH_UP = Timeline.nanos(0.04);
+  private static final long MINUTE = Timeline.nanos(60.12);
 
   Quota quota;
   long unfinished;
   long refusals;
   long countedTokens;
+
+  /** What requests took as they left, before any was settled. */
+  long takenTokens;
+
   private final Timeline time;
 
   Allowance(Timeline time, Quota quota) {
@@ -28,6 +35,8 @@ final class Allowance {
   private final class Share implements Permits {
     private final DoubleSupplier share;
     private final Consumer<Boolean> onReachable;
+    private final Deque<Taken> lastMinute = new ArrayDeque<>();
+    private long heldTokens;
     private @Nullable Runnable awaitingSlot;
     private long nextRequestAt;
     private long nextTokenAt;
@@ -40,16 +49,34 @@ final class Allowance {
 
     @Override
     public @Nullable Permit tryAcquire(long tokens) {
+      return tryAcquire(tokens, 0);
+    }
+
+    @Override
+    public @Nullable Permit tryAcquire(long tokens, long spare) {
       long now = time.now();
-      if (share.getAsDouble() == 0 || isFull() || Math.max(nextRequestAt, nextTokenAt) > now) {
+      if (share.getAsDouble() == 0 || isFull() || Math.max(nextRequestAt, nextTokenAt) > now || !hasRoomFor(tokens + spare)) {
         return null;
       }
       nextRequestAt = Math.max(nextRequestAt, now - CATCH_UP) + span(1, quota.requestsPerSecond());
       nextTokenAt = Math.max(nextTokenAt, now - CATCH_UP);
       count(tokens);
+      takenTokens += tokens + spare;
       open++;
       unfinished++;
-      return new Taken(tokens);
+      lastMinute.add(new Taken(tokens));
+      lastMinute.getLast().hold(tokens + spare);
+      return lastMinute.getLast();
+    }
+
+    /** A request that is over the share goes alone, as it would in its owner's turn. */
+    private boolean hasRoomFor(long tokens) {
+      while (!lastMinute.isEmpty() && lastMinute.getFirst().hasCooled()) {
+        lastMinute.removeFirst().hold(0);
+      }
+      return quota.tokensPerMinute() == Quota.NONE
+          || heldTokens == 0
+          || heldTokens + tokens <= quota.tokensPerMinute() * share.getAsDouble();
     }
 
     private void count(long tokens) {
@@ -100,10 +127,22 @@ final class Allowance {
 
     private final class Taken implements Permit {
       private final long tokens;
+      private final long takenAt = time.now();
+      private long held;
       private boolean finished;
 
       Taken(long tokens) {
         this.tokens = tokens;
+      }
+
+      boolean hasCooled() {
+        return time.now() - takenAt >= MINUTE;
+      }
+
+      void hold(long amount) {
+        long next = hasCooled() ? 0 : amount;
+        heldTokens += next - held;
+        held = next;
       }
 
       @Override
@@ -116,7 +155,10 @@ final class Allowance {
 
       @Override
       public void settle(long counted) {
-        count(finished ? 0 : counted - tokens);
+        if (!finished) {
+          count(counted - tokens);
+          hold(counted);
+        }
         finished();
       }
 

@@ -71,7 +71,7 @@ class QuotaUseTest extends Simulated {
   @EnumSource
   void denseTextIsCountedAsTheGatewayCountsIt(TokenCounting rule) {
     startWith(rule);
-    gateway.tokensPerByte = 0.5;
+    gateway.tokensPerByte = _ -> 0.5;
 
     world.job(rows(TICKET, 2000)).finish().assertRight();
 

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -124,7 +125,7 @@ final class Service {
   int mostBytes = Integer.MAX_VALUE;
   int dimensions = 4;
   String servedBy = "quill-1";
-  double tokensPerByte = 0.25;
+  ToDoubleFunction<String> tokensPerByte = _ -> 0.25;
   ToIntFunction<String> answerTokens = _ -> 5;
   int open;
   int mostOpen;
@@ -250,7 +251,7 @@ final class Service {
             : request.get("messages").findValuesAsText("content").stream()
                 .mapToLong(String::length)
                 .sum();
-    arrival.inputTokens = (long) Math.ceil(bytes * tokensPerByte);
+    arrival.inputTokens = (long) Math.ceil(bytes * tokensPerByte.applyAsDouble(arrival.texts.getFirst()));
     Map<String, Object> body =
         new HashMap<>(
             request.has("input") ? embeddings(arrival) : chat(arrival, fieldOfRows(request, "id")));

@@ -102,9 +102,9 @@ class WaitsTest extends Simulated {
   @Test
   void oneImpossibleUsageStopsNoLaterCall() {
     start(1, new Quota(0, 0, 1_000_000, 0));
-    gateway.tokensPerByte = 1e7;
+    gateway.tokensPerByte = _ -> 1e7;
     world.query(List.of("a")).finish();
-    gateway.tokensPerByte = 0.25;
+    gateway.tokensPerByte = _ -> 0.25;
 
     assertThat(world.query(List.of("b")).finish().assertRight().seconds).isLessThan(65);
   }
