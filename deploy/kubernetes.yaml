@@ -102,6 +102,8 @@ spec:
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7001"}
     spec:
       terminationGracePeriodSeconds: 45
+      # As process 1, a worker that froze in a write could not be killed, and might pass the quota.
+      shareProcessNamespace: true
       automountServiceAccountToken: false
       enableServiceLinks: false
       securityContext: {runAsNonRoot: true, fsGroup: 10001, seccompProfile: {type: RuntimeDefault}}

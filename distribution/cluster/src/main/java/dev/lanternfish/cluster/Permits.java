@@ -18,6 +18,12 @@ public interface Permits {
   Duration DELIVERY_TIMEOUT = Duration.ofSeconds(2);
 
   /**
+   * The longest that may pass between the last check of a permit and the write. The quota relies on
+   * it, so the kernel ends a process that is frozen there for longer.
+   */
+  Duration WRITE_TIMEOUT = Duration.ofSeconds(30);
+
+  /**
    * A permit for one request, or null if none may be sent yet. Ask only once a connection is ready,
    * and write the request straight away.
    *

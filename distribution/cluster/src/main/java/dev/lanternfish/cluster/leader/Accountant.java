@@ -6,6 +6,7 @@ import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Doubles;
+import com.google.common.primitives.Longs;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.cluster.leader.ControlLedger.Account;
 import dev.lanternfish.cluster.leader.ControlLedger.Share;
@@ -14,7 +15,6 @@ import dev.lanternfish.cluster.protocol.Amounts;
 import dev.lanternfish.cluster.protocol.Message.Heartbeat;
 import dev.lanternfish.cluster.protocol.PermitUsage;
 import dev.lanternfish.cluster.protocol.QuotaLimit;
-import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.net.Peer;
 import java.util.ArrayList;
@@ -44,6 +44,7 @@ final class Accountant {
   private final Map<Peer, Holding> holdings = new HashMap<>();
   private final Map<Peer, Share> shares = new LinkedHashMap<>();
   private final Map<Peer, Amounts> targets = new HashMap<>();
+  private final List<Peer> silent = new ArrayList<>();
   private Map<Peer, Integer> dealt = Map.of();
 
   /** The owners' shares of what lost nodes do not hold. */
@@ -146,9 +147,14 @@ final class Accountant {
     return Math.max(granted, due * 7 / 8.0);
   }
 
-  void ended(Peer holder) {
+  /** The lost owners for which permits are kept until they are known to have ended. */
+  List<Peer> silentHolders() {
+    return silent;
+  }
+
+  void ended(Peer holder, long now) {
     if (holdings.get(holder) instanceof Holding holding) {
-      holding.ended();
+      holding.ended(now);
     }
   }
 
@@ -272,24 +278,18 @@ final class Accountant {
   private List<Share> sharesHeld(Quota quota, Set<Peer> members, long number, long now) {
     List<Share> next = new ArrayList<>();
     LateWrites lateWrites = new LateWrites(quota, members);
-    long timeout =
-        (quota.endpoint() instanceof Gateway place ? place.timeout() : Gateway.DEFAULT_TIMEOUT)
-            .toNanos();
+    silent.clear();
     for (Share share : shares.values()) {
       Peer holder = share.holder();
       Holding holding = holding(holder);
       boolean isMember = members.contains(holder);
       Amounts kept = holding.mayWriteLate(share, now) ? lateWrites.keepFor(share) : Amounts.ZERO;
-      long slots =
-          isMember || members.stream().anyMatch(member -> member.name().equals(holder.name()))
-              ? 0
-              : Math.min(share.held().inFlight(), holding.slotsLeftByLost(timeout, now));
+      Amounts left = isMember ? Amounts.ZERO : Amounts.of(limit -> holding.leftBySilent(limit, share, quota, now));
+      if (!left.isZero() && !holding.hasEnded()) {
+        silent.add(holder);
+      }
       Amounts held =
-          Amounts.of(
-              limit ->
-                  Math.max(
-                      limit == QuotaLimit.IN_FLIGHT ? slots : kept.get(limit),
-                      holding.mostInUse(limit, share, isMember, now)));
+          Amounts.of(limit -> Longs.max(kept.get(limit), left.get(limit), holding.mostInUse(limit, share, isMember, now)));
       int shards = dealt.getOrDefault(holder, 0);
       if (shards > 0 || !share.granted().isZero() || blocksAny(quota, held)) {
         int borrowed = turns.borrowedBy(holder).orElse(lending.borrowedBy(holder));

@@ -3,6 +3,8 @@ package dev.lanternfish.cluster.leader;
 import static dev.lanternfish.cluster.protocol.QuotaLimit.UNLIMITED;
 import static dev.lanternfish.cluster.protocol.Timing.DRIFT;
 import static dev.lanternfish.cluster.protocol.Timing.LAST_ARRIVAL;
+import static dev.lanternfish.cluster.protocol.Timing.LAST_WRITE;
+import static dev.lanternfish.cluster.protocol.Timing.QUOTA_LEASE;
 import static dev.lanternfish.cluster.protocol.Timing.LONGEST_FREEZE;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
@@ -14,6 +16,9 @@ import dev.lanternfish.cluster.protocol.Amounts;
 import dev.lanternfish.cluster.protocol.Message.Heartbeat;
 import dev.lanternfish.cluster.protocol.PermitUsage;
 import dev.lanternfish.cluster.protocol.QuotaLimit;
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Quota;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -56,7 +61,7 @@ final class Holding {
   private long leaseEnd = NEVER;
   private long busyUntil = NEVER;
   private long lostAt = NEVER;
-  private boolean ended;
+  private long endedAt = Long.MAX_VALUE;
 
   /**
    * @param firstLedger the number of this leader's first ledger
@@ -76,7 +81,7 @@ final class Holding {
     askedAt = beat.askedAt();
     heardAt = now;
     lostAt = NEVER;
-    ended = false;
+    endedAt = Long.MAX_VALUE;
     adopted = beat.adopted();
     if (adopted >= firstLedger) {
       // Only now can a deposed leader no longer renew it.
@@ -94,8 +99,12 @@ final class Holding {
     return sent;
   }
 
-  void ended() {
-    ended = true;
+  void ended(long now) {
+    endedAt = Math.min(endedAt, now);
+  }
+
+  boolean hasEnded() {
+    return endedAt != Long.MAX_VALUE;
   }
 
   long waitingTokens() {
@@ -183,20 +192,49 @@ final class Holding {
   }
 
   /**
-   * The slots that a lost holder's requests may still take. One that was dropped before its silence
-   * could count had its connection broken, as a killed process has, and its requests went the same
-   * way.
+   * What a holder that is no member may use after its lease, should it only be frozen or cut off:
+   * the slots of its open requests, and the permits of one write. One that was dropped before its
+   * silence could count had its connection broken, as a killed process has, and its requests went
+   * the same way.
    */
-  long slotsLeftByLost(long timeoutNanos, long now) {
+  long leftBySilent(QuotaLimit limit, Share share, Quota quota, long now) {
     lostAt = lostAt == NEVER ? now : lostAt;
-    if (ended || lostAt - heardAt < SILENCE) {
+    if (lostAt - heardAt < SILENCE || limit.dealt(quota) == UNLIMITED) {
       return 0;
     }
-    long since = now - lastArrival();
-    // It may have sent more after its last report.
-    return since < usage.open().usualNanos()
-        ? 2 * openRequests()
-        : since < timeoutNanos ? usage.open().overdue() : 0;
+    long most =
+        limit == QuotaLimit.IN_FLIGHT
+            ? mostStillOpen(quota, now)
+            : mayWriteLate(share, now) ? mostInALateWrite(limit, quota, now) : 0;
+    return Math.min(most, share.held().get(limit));
+  }
+
+  private long mostStillOpen(Quota quota, long now) {
+    Duration timeout = quota.endpoint() instanceof Gateway place ? place.timeout() : Gateway.DEFAULT_TIMEOUT;
+    if (now >= Math.min(endedAt, lastArrival() + timeout.toNanos())) {
+      return 0;
+    }
+    if (adopted < firstLedger) {
+      return UNLIMITED;
+    }
+    long byTheSecond = Math.ceilDiv(QUOTA_LEASE, SECOND) * mostLeased(lease -> lease.granted().perSecond());
+    long byTheMinute = mostSpent(QuotaLimit.REQUESTS_PER_MINUTE) - usage.spent().perMinute();
+    return openRequests() + Math.min(byTheSecond, byTheMinute);
+  }
+
+  private long mostInALateWrite(QuotaLimit limit, Quota quota, long now) {
+    if (now >= Math.min(endedAt, lastLeaseEnd() + LAST_WRITE) + LAST_ARRIVAL + limit.cooling()) {
+      return 0;
+    }
+    if (QuotaLimit.ON_REQUESTS.contains(limit)) {
+      return Math.max(QuotaLimit.mostPerWrite(quota), mostLeased(Allowance::mostPerWrite));
+    }
+    return adopted < firstLedger ? UNLIMITED : mostSpent(limit) - usage.settled().get(limit);
+  }
+
+  /** The most that its running total of a per-minute limit can have come to. */
+  private long mostSpent(QuotaLimit limit) {
+    return Math.max(mostLeased(lease -> lease.reach().get(limit)), usage.spent().get(limit));
   }
 
   private long mostLeftByLost(QuotaLimit limit, long now) {
@@ -208,10 +246,8 @@ final class Holding {
     }
     if (limit.isPerMinute()) {
       forgetOldArrivals(now);
-      long spent =
-          Math.max(mostLeased(lease -> lease.reach().get(limit)), usage.spent().get(limit));
       long cooled = Math.max(arrivedAMinuteAgo.get(limit), usage.cooled().get(limit));
-      return spent - cooled;
+      return mostSpent(limit) - cooled;
     }
     if (limit == QuotaLimit.REQUESTS_PER_SECOND
         && now >= lastLeaseEnd() + DRIFT + limit.cooling()) {

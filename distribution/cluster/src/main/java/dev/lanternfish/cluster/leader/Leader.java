@@ -141,7 +141,7 @@ public final class Leader {
     current.tick(now);
     if (now - announced >= SECOND) {
       announce(current.ledger(), current.stragglers(now));
-      current.lostWithSlots().forEach(peer -> noteIfEnded(current, peer));
+      current.silentHolders().forEach(peer -> noteIfEnded(current, peer));
     }
     if (now >= abstentionsDueAt && current.awaitsVoters(now)) {
       readAbstentions(current, now);
@@ -191,7 +191,7 @@ public final class Leader {
         .thenAccept(
             ended -> {
               if (ended) {
-                asker.ended(peer);
+                asker.ended(peer, environment.now());
               }
             });
   }

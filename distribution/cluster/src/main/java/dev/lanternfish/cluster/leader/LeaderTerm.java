@@ -106,20 +106,13 @@ final class LeaderTerm {
     succession.voteNoMore(voters, now);
   }
 
-  /** The lost owners for whose open requests some of a max_in_flight is kept. */
-  List<Peer> lostWithSlots() {
-    return ledger.accounts().values().stream()
-        .filter(account -> account.quota().maxInFlight() != Quota.NONE)
-        .flatMap(account -> account.shares().stream())
-        .filter(share -> share.held().inFlight() > 0 && !members.contains(share.holder()))
-        .map(share -> share.holder())
-        .distinct()
-        .toList();
+  List<Peer> silentHolders() {
+    return accountants.values().stream().flatMap(accountant -> accountant.silentHolders().stream()).distinct().toList();
   }
 
   /** The process is gone, and its connections with it. */
-  void ended(Peer peer) {
-    accountants.values().forEach(accountant -> accountant.ended(peer));
+  void ended(Peer peer, long now) {
+    accountants.values().forEach(accountant -> accountant.ended(peer, now));
   }
 
   void writing(ControlLedger next) {

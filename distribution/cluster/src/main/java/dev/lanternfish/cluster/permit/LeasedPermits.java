@@ -38,8 +38,8 @@ public final class LeasedPermits implements Permits {
    */
   private static final long CATCH_UP_WHEN_FULL = SECOND;
 
-  /** The next request can overtake a hang-up, on another connection. */
-  private static final long HANG_UP_SEEN = 100 * MILLISECOND;
+  /** The next request can overtake a hang-up, and some servers look for one only now and then. */
+  private static final long HANG_UP_SEEN = SECOND;
 
   /** The weight of the newest request in the running share of refusals. */
   private static final double NEWEST = 1.0 / 8;
@@ -59,7 +59,6 @@ public final class LeasedPermits implements Permits {
   private final Pacer outputPace = new Pacer();
   private final TokenForecast outputForecast = new TokenForecast();
   private final Deliveries deliveries = new Deliveries();
-  private final OpenTimes openTimes = new OpenTimes();
   private final RealWindow realWindow = new RealWindow();
   private Allowance allowance = Allowance.NONE;
   private long ledger;
@@ -102,8 +101,7 @@ public final class LeasedPermits implements Permits {
             shutOut,
             waitingTokens,
             deliveries.count(),
-            answerBytes,
-            openTimes.report(now));
+            answerBytes);
     waitingTokens = 0;
     return usage;
   }
@@ -168,11 +166,7 @@ public final class LeasedPermits implements Permits {
     outputPace.spend(answer.paced(), CATCH_UP, now);
     refusedShare *= 1 - NEWEST;
     deliveries.sent(ledger, now);
-    Taken taken = new Taken(tokens, estimate, likely, answer, ledger, now, leaseEnd);
-    if (allowance.granted().inFlight() < QuotaLimit.UNLIMITED) {
-      openTimes.opened(taken, now);
-    }
-    return taken;
+    return new Taken(tokens, estimate, likely, answer, ledger, now, leaseEnd);
   }
 
   @Override
@@ -370,7 +364,6 @@ public final class LeasedPermits implements Permits {
           } else {
             meter(QuotaLimit.IN_FLIGHT).release(1);
           }
-          openTimes.closed(this, now);
           if (awaitingSlot instanceof Runnable task) {
             awaitingSlot = null;
             task.run();

@@ -21,18 +21,9 @@ public record PermitUsage(
     long shutOut,
     long waitingTokens,
     long undelivered,
-    long answerBytes,
-    Open open) {
+    long answerBytes) {
   public static final PermitUsage NONE =
-      new PermitUsage(Amounts.ZERO, Amounts.ZERO, Amounts.ZERO, 0, 0, 0, 0, 0, new Open(0, 0));
-
-  /**
-   * How long the open requests are likely to go on, should their owner fall silent.
-   *
-   * @param usualNanos within which a request usually ends
-   * @param overdue those that are older already, and so may take until the timeout
-   */
-  public record Open(long usualNanos, long overdue) {}
+      new PermitUsage(Amounts.ZERO, Amounts.ZERO, Amounts.ZERO, 0, 0, 0, 0, 0);
 
   public long inUse(QuotaLimit limit) {
     return spent.get(limit) - cooled.get(limit);

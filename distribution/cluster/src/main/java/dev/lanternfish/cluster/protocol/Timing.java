@@ -45,7 +45,10 @@ public final class Timing {
   /** How long after a lease's end its requests can still arrive. */
   public static final long LAST_ARRIVAL = Permits.DELIVERY_TIMEOUT.toNanos() + DRIFT;
 
-  /** How long one write's permits are kept for a lost owner, which may only be frozen. */
+  /** How long after a lease's end a process that froze can still write. */
+  public static final long LAST_WRITE = Permits.WRITE_TIMEOUT.toNanos() + SECOND;
+
+  /** How long one write's permits are kept for a lost owner, whose machine may be suspended. */
   public static final long LONGEST_FREEZE = 600 * SECOND;
 
   /** A statement's lease, from when the holder asked. */

@@ -38,6 +38,7 @@ class FrozenOwnersTest {
       for (Machine owner : owners()) {
         // After a short stall, its next write is a full one.
         owner.node().pause(40 * MILLISECOND);
+        owner.freezesWithItsKernel = true;
         owner.freezesAtWriteUntil = wake;
       }
       world.time.runFor(10 * SECOND);
@@ -64,6 +65,7 @@ class FrozenOwnersTest {
       owners().forEach(owner -> owner.kill(true));
       world.time.runFor(10 * SECOND);
     }
+    assertThat(rate()).isBetween(16.5, 18.0);
     assertThat(rate()).isBetween(17.5, 18.0);
 
     world.time.runFor(600 * SECOND);
@@ -98,9 +100,9 @@ class FrozenOwnersTest {
   @CsvSource({
     "a freeze of over ten minutes, 20, 1, 700",
     "many frozen owners, 20, 6, 70",
-    "a limit of one, 1, 1, 20"
+    "a limit of one, 1, 1, 20",
+    "most of a small limit, 3, 2, 28"
   })
-  @KnownBug("K27")
   void noWindowIsOverAfterAnyFreeze(String kind, long limit, int owners, long seconds) {
     start(new Quota(limit, NONE, NONE, NONE), 8);
     long wake = world.time.now() + seconds * SECOND;
@@ -115,10 +117,51 @@ class FrozenOwnersTest {
   }
 
   @ParameterizedTest
+  @CsvSource({"1, 0, 0", "7, 0, 0", "0, 5, 0", "0, 0, 10000"})
+  void noWindowIsOverThroughRandomFreezes(long perSecond, long perMinute, long tokens) {
+    long window = perSecond == NONE ? 60 * SECOND : SECOND;
+    for (long seed = 0; seed < 12; seed++) {
+      start(seed, new Quota(perSecond, perMinute, tokens, NONE), 6);
+      for (int freeze = 0; freeze < 4; freeze++) {
+        owners().getFirst().freezesAtWriteUntil = world.time.now() + world.time.between(0, 50 * SECOND);
+        world.time.runFor(world.time.between(5 * SECOND, 20 * SECOND + window));
+      }
+      world.time.runFor(50 * SECOND + 2 * window);
+
+      assertThat(busiest(window)).as("seed %d", seed).isLessThanOrEqualTo(perSecond + perMinute + tokens / TOKENS);
+      assertThat(world.gateway.inLast(2 * window)).isNotEmpty();
+    }
+  }
+
+  @Test
+  @KnownBug("K27")
+  void noWindowIsOverAfterAMachineWasSuspended() {
+    start(new Quota(20, NONE, NONE, NONE), 2);
+    Machine owner = owners().getFirst();
+    owner.freezesWithItsKernel = true;
+    owner.freezesAtWriteUntil = world.time.now() + 700 * SECOND;
+
+    world.time.runFor(705 * SECOND);
+
+    assertThat(busiest(SECOND)).isLessThanOrEqualTo(20);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"false, 8", "true, 40"})
+  void aLimitOfOneIsUsedAgainAfterItsOwnerIsLost(boolean powerLoss, long seconds) {
+    start(new Quota(1, NONE, NONE, NONE), 2);
+    owners().getFirst().kill(powerLoss);
+    world.time.runFor(seconds * SECOND);
+
+    assertThat(rate()).isGreaterThan(0.8);
+  }
+
+  @ParameterizedTest
   @CsvSource({"8, 0", "2, 0", "0, 6"})
   void aLimitUnderTenHoldsThroughOneFreeze(long perSecond, long perMinute) {
     start(new Quota(perSecond, perMinute, NONE, NONE), 8);
     long window = perSecond == NONE ? 60 * SECOND : SECOND;
+    owners().getFirst().freezesWithItsKernel = true;
     owners().getFirst().freezesAtWriteUntil = world.time.now() + 17 * SECOND + 3 * window;
 
     world.time.runFor(22 * SECOND + 4 * window);
@@ -146,29 +189,57 @@ class FrozenOwnersTest {
   }
 
   @Test
-  @KnownBug("P7")
   void aFrozenOwnersYoungRequestsThatStraggleStillTakeTheirSlots() {
+    assertSlotsHoldThroughAFreeze(60, 25);
+  }
+
+  @Test
+  @KnownBug("P7")
+  void soDoThoseThatOutlastTheTimeout() {
+    assertSlotsHoldThroughAFreeze(600, 150);
+  }
+
+  private void assertSlotsHoldThroughAFreeze(long answerSeconds, long seconds) {
     start(new Quota(NONE, NONE, NONE, 10), 2);
     world.gateway.answerAfter(2 * SECOND);
     world.time.runFor(60 * SECOND);
-    world.gateway.answerAfter(60 * SECOND);
+    world.gateway.answerAfter(answerSeconds * SECOND);
     world.time.runFor(2 * SECOND);
-    owners().forEach(owner -> owner.node().pause(30 * SECOND));
-    world.time.runFor(25 * SECOND);
+    owners().forEach(owner -> owner.node().pause((seconds + 5) * SECOND));
+    world.time.runFor(seconds * SECOND);
 
     assertThat(world.gateway.arrivals.stream().filter(each -> each.answeredAt() > world.time.now()))
         .hasSizeLessThanOrEqualTo(10);
   }
 
   @Test
-  void thoseThatEndedAsUsualGiveThemBackSoon() {
-    start(new Quota(NONE, NONE, NONE, 10), 2);
+  void aNewLeaderKeepsThoseSlotsToo() {
+    world = new World(1, Bug.NONE, OwnerCount.DEFAULT, new Quota(NONE, NONE, NONE, 10));
+    world.start(2, 4);
+    world.gateway.answerAfter(300 * SECOND);
+    Sender.install(world, () -> TOKENS, MILLISECOND);
+    world.time.runFor(10 * SECOND);
+    owners().forEach(owner -> owner.node().pause(90 * SECOND));
+    world.leader().kill(false);
+    world.time.runFor(55 * SECOND);
+
+    assertThat(world.gateway.arrivals).hasSize(10);
+  }
+
+  @ParameterizedTest(name = "{0}")
+  @CsvSource({
+    "when it wakes, 0, 10, 20, 23",
+    "after the timeout, 0, 10, 600, 67",
+    "at once if it cannot have filled them, 20, 200, 600, 10"
+  })
+  void aFrozenOwnersSlotsComeBack(String when, long perSecond, long slots, long frozen, long seconds) {
+    start(new Quota(perSecond, NONE, NONE, slots), 2);
     world.gateway.answerAfter(SECOND);
     world.time.runFor(60 * SECOND);
-    owners().forEach(owner -> owner.node().pause(60 * SECOND));
-    world.time.runFor(10 * SECOND);
+    owners().forEach(owner -> owner.node().pause(frozen * SECOND));
+    world.time.runFor(seconds * SECOND);
 
-    assertThat(rate()).isGreaterThan(9);
+    assertThat(rate()).as(when).isGreaterThan(9);
   }
 
   @Test
@@ -188,21 +259,34 @@ class FrozenOwnersTest {
   }
 
   @Test
-  @KnownBug("Z2022")
   void aSlotStaysTakenWhileTheGatewayIsSlowToSeeAHangUp() {
+    assertSlotIsTakenAfterAHangUp(SECOND / 2);
+  }
+
+  @Test
+  @KnownBug("Z2022")
+  void evenIfThatTakesSeconds() {
+    assertSlotIsTakenAfterAHangUp(5 * SECOND);
+  }
+
+  private void assertSlotIsTakenAfterAHangUp(long nanos) {
     world = new World(1, Bug.NONE, OwnerCount.DEFAULT, new Quota(NONE, NONE, NONE, 1));
     world.start(1, 1);
     world.time.runFor(5 * SECOND);
     var permits = owners().getFirst().node().control.permits(World.GATEWAY);
 
     requireNonNull(permits.tryAcquire(TOKENS)).hungUp(TOKENS);
-    world.time.runFor(SECOND / 2);
+    world.time.runFor(nanos);
 
     assertThat(permits.tryAcquire(TOKENS)).isNull();
   }
 
   private void start(Quota quota, int workers) {
-    world = new World(1, Bug.NONE, OwnerCount.DEFAULT, quota);
+    start(1, quota, workers);
+  }
+
+  private void start(long seed, Quota quota, int workers) {
+    world = new World(seed, Bug.NONE, OwnerCount.DEFAULT, quota);
     world.start(1, workers);
     world.time.runFor(2 * SECOND);
     Sender.install(world, () -> TOKENS, MILLISECOND);

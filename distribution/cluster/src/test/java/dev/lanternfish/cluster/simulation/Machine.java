@@ -19,6 +19,9 @@ final class Machine {
   /** Its worker's next write before then waits until then, with the lease already checked. */
   long freezesAtWriteUntil;
 
+  /** Whether that freeze stops the kernel's timers too, as a suspension does. */
+  boolean freezesWithItsKernel;
+
   /** What each packet to or from the gateway takes at least. */
   long distance;
 

@@ -198,8 +198,7 @@ final class Network {
               real.shutOut(),
               real.waitingTokens(),
               real.undelivered(),
-              real.answerBytes(),
-              real.open());
+              real.answerBytes());
         });
     return new Heartbeat(
         beat.askedAt(),

@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
 /** A worker that always has more to send, and the kernel under it. */
 final class Sender {
   private static final long DELIVERY_TIMEOUT = Permits.DELIVERY_TIMEOUT.toNanos();
+  private static final long WRITE_TIMEOUT = Permits.WRITE_TIMEOUT.toNanos();
 
   private record Request(Permit permit, long tokens) {}
 
@@ -80,6 +81,9 @@ final class Sender {
     // A pause can begin between the check of the lease and the write.
     long checked = time.now();
     node.pause(node.machine.freezesAtWriteUntil - checked);
+    if (node.pausedUntil() - checked > WRITE_TIMEOUT && !node.machine.freezesWithItsKernel) {
+      time.after(WRITE_TIMEOUT, this::blowFuse);
+    }
     node.after(
         MILLISECOND / 10,
         () -> {
@@ -87,6 +91,12 @@ final class Sender {
           gathered.forEach(request -> write(request.permit(), request.tokens(), late));
           sendWhatIsAllowed();
         });
+  }
+
+  private void blowFuse() {
+    if (node.isAlive()) {
+      node.machine.kill(false);
+    }
   }
 
   /** From here on the kernel has the request, and delivers it even if the process dies. */

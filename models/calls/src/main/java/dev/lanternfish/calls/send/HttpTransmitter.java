@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends over HTTP, with this node's credentials. */
 public final class HttpTransmitter implements Transmitter {
+  private static final ThreadLocal<WriteFuse> FUSE = ThreadLocal.withInitial(() -> new WriteFuse(Permits.WRITE_TIMEOUT));
+
   private final Credentials credentials;
   private final GatewayClient client;
   private @Nullable Target target;
@@ -53,12 +55,12 @@ public final class HttpTransmitter implements Transmitter {
 
   @Override
   public void write(BooleanSupplier allowed) {
-    client.write(allowed);
+    FUSE.get().guard(client::write, allowed);
   }
 
   @Override
   public void flush(BooleanSupplier allowed) {
-    client.flush(allowed);
+    FUSE.get().guard(client::flush, allowed);
   }
 
   @Override

@@ -54,6 +54,8 @@ public final class Sender {
     WAIT
   }
 
+  private record Unwritten(Account account, Permits.Permit permit) {}
+
   private final Loop loop;
   private final Permits permits;
 
@@ -71,7 +73,7 @@ public final class Sender {
   private final HttpAttempt.Observer observer = new Observer();
   private final FairQueue<Source> queue;
   private final Set<Source> sources = new LinkedHashSet<>();
-  private final List<Account> unwritten = new ArrayList<>();
+  private final List<Unwritten> unwritten = new ArrayList<>();
   private long unwrittenSince;
   private long lastSentAt;
   private long slotFreedAt = LONG_AGO;
@@ -250,7 +252,7 @@ public final class Sender {
   /** False if this process froze after it checked the leases, and one has run out meanwhile. */
   private boolean mayStillWrite() {
     return loop.nanos() - unwrittenSince < LATEST_WRITE
-        || unwritten.stream().allMatch(Account::maySend);
+        || unwritten.stream().allMatch(each -> each.account().maySend() && each.permit().isValid());
   }
 
   private Step serve(Source source, double part) {
@@ -302,7 +304,7 @@ public final class Sender {
       return Step.SKIP_SOURCE;
     }
     unwrittenSince = unwritten.isEmpty() ? now : unwrittenSince;
-    unwritten.add(account);
+    unwritten.add(new Unwritten(account, permit));
     lastSentAt = now;
     open++;
     lastWasExclusive = request.isExclusive();
