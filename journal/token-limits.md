@@ -10,6 +10,20 @@ by request, so a job with 20 kB rows took 93% of the limit from one with short r
 `token_counting` names the gateway's rule. Under `usage` a request reserves its prompt and cap, and gives back the rest with its reply. Reserving only the likely answer would be
 faster, but a run of long answers would then pass the limit before anything could be corrected.
 
+## Open requests
+
+No client knows a text's count before the gateway gives it, and estimates from earlier texts [passed the limit](bugs/Z2022-denser-texts-pass-a-token-limit.md). So at each send, the minute's settled tokens and the most that its open requests can count must fit the limit.
+That is also all that is needed: the pace still goes by the estimate, and the room comes back with the reply. With answers of t seconds, and a most that is k times the count, 60 / (60 + (k - 1) t) of the limit is used. A gateway with no token limit, as in the reference job, loses nothing.
+
+| Option | Verdict |
+|---|---|
+| A token for each byte while a request is open | Chosen. With k = 4, the simulation used 91%, 67% and 40% for answers of 2, 10 and 30 s, against 99.7% |
+| The same, up to a twentieth of the limit | Not built. It holds only where answers are quick, and there it saves nothing |
+| A bound from the kinds of character | Not built. Random letters take over twice the tokens of English, and look the same by kind |
+| The model's own tokenizer | Not built. It would cost nothing, but is unknown for many models, and for any alias |
+
+The first was once undone because four cases of `QuotaUseTest` failed. Their stand-in for the permits counted the spare tokens toward the pace, which the real permits never did. It now has a minute's window instead, and those cases pass unchanged.
+
 ## Learned caps
 
 Where the cap counts, the only gain is a smaller one. An owner keeps a histogram of answers as a share of their full cap, not in tokens. That one figure serves a translation, whose

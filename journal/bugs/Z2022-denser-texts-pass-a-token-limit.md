@@ -1,9 +1,12 @@
 # Z2022. Denser texts pass a token limit, and a slow close passes `max_in_flight`
 Status: open
 Found by: a reviewer (a model), on what the project admits
-Test: `DenseTextsTest.soDoThoseThatFollowThinnerTextsOfTheSameCallSite`, `FrozenOwnersTest.aSlotStaysTakenWhileTheGatewayIsSlowToSeeAHangUp`
+Test: `DenseTextsTest`, `FrozenOwnersTest.aSlotStaysTakenWhileTheGatewayIsSlowToSeeAHangUp`; for the open part, `FrozenOwnersTest.evenIfThatTakesSeconds`
 
-A request takes permits by the density of its call site's earlier replies. And nothing tells a client when a gateway has seen a close, so no wait is always long enough.
+**Denser texts: fixed.** A request took permits by the density of its call site's earlier replies. In six generated jobs whose texts changed density, the busiest minute had 4% to 20% too many tokens. After a cancelled query over dense texts it had 27% too many.
 
-**Tried.** With every open request taking the most that its text could count, the first test passes. But all jobs under a token limit pay for that, and four cases of `QuotaUseTest.aTokenLimitGoesToWholeAnswers` fail.
-With four times the room for each, the simulation used 91%, 67% and 40% of the limit for answers of 2, 10 and 30 s, against 99.7%. It was undone. A tighter bound, from the kinds of character in each text, was not tried.
+An open request now holds a token for each byte until its reply gives the count. One that never gets a reply keeps that for its minute. [Token limits](../token-limits.md#open-requests) has the design, the other options and **the cost**.
+
+**A slow close: fixed up to a second.** A slot that we have hung up on now rests for a second, and not for 100 ms. That costs a second of one slot for each timeout, cancel or replaced straggler.
+
+**Why no system can do better.** Nothing tells a client when the server behind a gateway has seen a close. Two runs that differ only in that look the same, so any wait is too short in one. Never hanging up would hold the limit, but promise 3 aborts a cancelled statement's requests.

@@ -284,12 +284,20 @@ final class Accountant {
       Holding holding = holding(holder);
       boolean isMember = members.contains(holder);
       Amounts kept = holding.mayWriteLate(share, now) ? lateWrites.keepFor(share) : Amounts.ZERO;
-      Amounts left = isMember ? Amounts.ZERO : Amounts.of(limit -> holding.leftBySilent(limit, share, quota, now));
+      Amounts left =
+          isMember
+              ? Amounts.ZERO
+              : Amounts.of(limit -> holding.leftBySilent(limit, share, quota, now));
       if (!left.isZero() && !holding.hasEnded()) {
         silent.add(holder);
       }
       Amounts held =
-          Amounts.of(limit -> Longs.max(kept.get(limit), left.get(limit), holding.mostInUse(limit, share, isMember, now)));
+          Amounts.of(
+              limit ->
+                  Longs.max(
+                      kept.get(limit),
+                      left.get(limit),
+                      holding.mostInUse(limit, share, isMember, now)));
       int shards = dealt.getOrDefault(holder, 0);
       if (shards > 0 || !share.granted().isZero() || blocksAny(quota, held)) {
         int borrowed = turns.borrowedBy(holder).orElse(lending.borrowedBy(holder));

@@ -4,9 +4,9 @@ import static dev.lanternfish.cluster.protocol.QuotaLimit.UNLIMITED;
 import static dev.lanternfish.cluster.protocol.Timing.DRIFT;
 import static dev.lanternfish.cluster.protocol.Timing.LAST_ARRIVAL;
 import static dev.lanternfish.cluster.protocol.Timing.LAST_WRITE;
-import static dev.lanternfish.cluster.protocol.Timing.QUOTA_LEASE;
 import static dev.lanternfish.cluster.protocol.Timing.LONGEST_FREEZE;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
+import static dev.lanternfish.cluster.protocol.Timing.QUOTA_LEASE;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SILENCE;
 
@@ -210,14 +210,16 @@ final class Holding {
   }
 
   private long mostStillOpen(Quota quota, long now) {
-    Duration timeout = quota.endpoint() instanceof Gateway place ? place.timeout() : Gateway.DEFAULT_TIMEOUT;
+    Duration timeout =
+        quota.endpoint() instanceof Gateway place ? place.timeout() : Gateway.DEFAULT_TIMEOUT;
     if (now >= Math.min(endedAt, lastArrival() + timeout.toNanos())) {
       return 0;
     }
     if (adopted < firstLedger) {
       return UNLIMITED;
     }
-    long byTheSecond = Math.ceilDiv(QUOTA_LEASE, SECOND) * mostLeased(lease -> lease.granted().perSecond());
+    long byTheSecond =
+        Math.ceilDiv(QUOTA_LEASE, SECOND) * mostLeased(lease -> lease.granted().perSecond());
     long byTheMinute = mostSpent(QuotaLimit.REQUESTS_PER_MINUTE) - usage.spent().perMinute();
     return openRequests() + Math.min(byTheSecond, byTheMinute);
   }

@@ -8,9 +8,9 @@ import dev.lanternfish.net.Peer;
 import java.util.Set;
 
 /**
- * Keeps one write's permits for each lost owner. Its machine may only be suspended, just after it checked its
- * lease, and it will then write when it wakes. A slack for every owner would cost as much all the
- * time.
+ * Keeps one write's permits for each lost owner. Its machine may only be suspended, just after it
+ * checked its lease, and it will then write when it wakes. A slack for every owner would cost as
+ * much all the time.
  */
 final class LateWrites {
   private final Quota quota;

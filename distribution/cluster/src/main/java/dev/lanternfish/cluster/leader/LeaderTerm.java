@@ -107,7 +107,10 @@ final class LeaderTerm {
   }
 
   List<Peer> silentHolders() {
-    return accountants.values().stream().flatMap(accountant -> accountant.silentHolders().stream()).distinct().toList();
+    return accountants.values().stream()
+        .flatMap(accountant -> accountant.silentHolders().stream())
+        .distinct()
+        .toList();
   }
 
   /** The process is gone, and its connections with it. */

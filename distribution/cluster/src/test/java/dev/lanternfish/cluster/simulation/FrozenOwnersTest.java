@@ -65,7 +65,8 @@ class FrozenOwnersTest {
       owners().forEach(owner -> owner.kill(true));
       world.time.runFor(10 * SECOND);
     }
-    assertThat(rate()).isBetween(16.5, 18.0);
+    assertThat(rate()).isBetween(16.5, 17.0);
+    world.time.runFor(20 * SECOND);
     assertThat(rate()).isBetween(17.5, 18.0);
 
     world.time.runFor(600 * SECOND);
@@ -123,12 +124,15 @@ class FrozenOwnersTest {
     for (long seed = 0; seed < 12; seed++) {
       start(seed, new Quota(perSecond, perMinute, tokens, NONE), 6);
       for (int freeze = 0; freeze < 4; freeze++) {
-        owners().getFirst().freezesAtWriteUntil = world.time.now() + world.time.between(0, 50 * SECOND);
+        owners().getFirst().freezesAtWriteUntil =
+            world.time.now() + world.time.between(0, 50 * SECOND);
         world.time.runFor(world.time.between(5 * SECOND, 20 * SECOND + window));
       }
       world.time.runFor(50 * SECOND + 2 * window);
 
-      assertThat(busiest(window)).as("seed %d", seed).isLessThanOrEqualTo(perSecond + perMinute + tokens / TOKENS);
+      assertThat(busiest(window))
+          .as("seed %d", seed)
+          .isLessThanOrEqualTo(perSecond + perMinute + tokens / TOKENS);
       assertThat(world.gateway.inLast(2 * window)).isNotEmpty();
     }
   }
@@ -232,7 +236,8 @@ class FrozenOwnersTest {
     "after the timeout, 0, 10, 600, 67",
     "at once if it cannot have filled them, 20, 200, 600, 10"
   })
-  void aFrozenOwnersSlotsComeBack(String when, long perSecond, long slots, long frozen, long seconds) {
+  void aFrozenOwnersSlotsComeBack(
+      String when, long perSecond, long slots, long frozen, long seconds) {
     start(new Quota(perSecond, NONE, NONE, slots), 2);
     world.gateway.answerAfter(SECOND);
     world.time.runFor(60 * SECOND);

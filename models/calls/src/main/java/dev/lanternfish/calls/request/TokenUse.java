@@ -71,11 +71,13 @@ final class TokenUse {
         prompt,
         1,
         size.asTextBytes(),
-        prompt.mostInputTokens(1, size.textBytes()), size.tokens().most(),
+        prompt.mostInputTokens(1, size.textBytes()),
+        size.tokens().most(),
         false);
   }
 
-  private TokenLoad load(Prompt prompt, int rows, long textBytes, long mostText, long mostAttached, boolean mayCut) {
+  private TokenLoad load(
+      Prompt prompt, int rows, long textBytes, long mostText, long mostAttached, boolean mayCut) {
     long most = mostText + mostAttached;
     long nominal = prompt.inputTokens(rows, textBytes);
     long likely = Math.min(most, (long) Math.ceil(nominal * density));

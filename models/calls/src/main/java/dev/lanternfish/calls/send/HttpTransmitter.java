@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends over HTTP, with this node's credentials. */
 public final class HttpTransmitter implements Transmitter {
-  private static final ThreadLocal<WriteFuse> FUSE = ThreadLocal.withInitial(() -> new WriteFuse(Permits.WRITE_TIMEOUT));
+  private static final ThreadLocal<WriteFuse> FUSE =
+      ThreadLocal.withInitial(() -> new WriteFuse(Permits.WRITE_TIMEOUT));
 
   private final Credentials credentials;
   private final GatewayClient client;

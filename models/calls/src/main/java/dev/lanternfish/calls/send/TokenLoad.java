@@ -16,7 +16,12 @@ import dev.lanternfish.gateway.provider.TokenUsage;
  * @param cap the most that the reply may hold
  */
 public record TokenLoad(
-    long nominalInput, long likelyInput, long denseInput, long mostInput, long likelyOutput, int cap) {
+    long nominalInput,
+    long likelyInput,
+    long denseInput,
+    long mostInput,
+    long likelyOutput,
+    int cap) {
   /** More than any system prompt that a gateway adds, or any reasoning beyond a cap. */
   private static final long MOST_HIDDEN_TOKENS = 250_000;
 
@@ -31,7 +36,12 @@ public record TokenLoad(
     return tokens >= cap
         ? this
         : new TokenLoad(
-            nominalInput, likelyInput, denseInput, mostInput, Math.min(likelyOutput, tokens), tokens);
+            nominalInput,
+            likelyInput,
+            denseInput,
+            mostInput,
+            Math.min(likelyOutput, tokens),
+            tokens);
   }
 
   /** What it is likely to take from a token limit. */

@@ -32,8 +32,10 @@ final class WriteFuse {
   private static final int SIGEVENT_BYTES = 64;
   private static final int SIGNAL_OFFSET = 8;
 
-  private static final @Nullable MethodHandle TIMER_CREATE = find("timer_create", JAVA_INT, ADDRESS, ADDRESS);
-  private static final @Nullable MethodHandle TIMER_SETTIME = find("timer_settime", JAVA_LONG, JAVA_INT, ADDRESS, ADDRESS);
+  private static final @Nullable MethodHandle TIMER_CREATE =
+      find("timer_create", JAVA_INT, ADDRESS, ADDRESS);
+  private static final @Nullable MethodHandle TIMER_SETTIME =
+      find("timer_settime", JAVA_LONG, JAVA_INT, ADDRESS, ADDRESS);
 
   private final MemorySegment armed;
   private final MemorySegment disarmed = once(Duration.ZERO);
@@ -44,7 +46,8 @@ final class WriteFuse {
     armed = once(length);
     // The kernel spares a container's first process.
     if (timer == null || ProcessHandle.current().pid() == 1) {
-      LOG.warn("A long freeze of this worker could pass a quota. Run it on Linux, and not as process 1");
+      LOG.warn(
+          "A long freeze of this worker could pass a quota. Run it on Linux, and not as process 1");
     }
   }
 
@@ -96,6 +99,10 @@ final class WriteFuse {
 
   private static @Nullable MethodHandle find(String name, MemoryLayout... arguments) {
     Linker linker = Linker.nativeLinker();
-    return linker.defaultLookup().find(name).map(address -> linker.downcallHandle(address, FunctionDescriptor.of(JAVA_INT, arguments))).orElse(null);
+    return linker
+        .defaultLookup()
+        .find(name)
+        .map(address -> linker.downcallHandle(address, FunctionDescriptor.of(JAVA_INT, arguments)))
+        .orElse(null);
   }
 }

@@ -36,7 +36,10 @@ class WriteFuseTest {
     Process writer =
         new ProcessBuilder(
                 ProcessHandle.current().info().command().orElseThrow(),
-                "-cp", System.getProperty("java.class.path"), Writer.class.getName(), inWrite)
+                "-cp",
+                System.getProperty("java.class.path"),
+                Writer.class.getName(),
+                inWrite)
             .start();
     try {
       assertThat(writer.waitFor()).isEqualTo(status);

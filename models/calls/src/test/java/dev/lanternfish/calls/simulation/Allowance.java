@@ -55,7 +55,10 @@ final class Allowance {
     @Override
     public @Nullable Permit tryAcquire(long tokens, long spare) {
       long now = time.now();
-      if (share.getAsDouble() == 0 || isFull() || Math.max(nextRequestAt, nextTokenAt) > now || !hasRoomFor(tokens + spare)) {
+      if (share.getAsDouble() == 0
+          || isFull()
+          || Math.max(nextRequestAt, nextTokenAt) > now
+          || !hasRoomFor(tokens + spare)) {
         return null;
       }
       nextRequestAt = Math.max(nextRequestAt, now - CATCH_UP) + span(1, quota.requestsPerSecond());

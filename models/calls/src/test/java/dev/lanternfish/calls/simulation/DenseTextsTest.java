@@ -59,7 +59,10 @@ class DenseTextsTest extends Simulated {
     List<String> texts = new ArrayList<>();
     for (int run = 0; run < 10; run++) {
       String word = run % 2 == 0 ? "word " : "0x1f ";
-      texts.addAll(rows(word.repeat(random.nextInt(200, 800)) + run, random.nextInt(20, run % 2 == 0 ? 900 : 100)));
+      texts.addAll(
+          rows(
+              word.repeat(random.nextInt(200, 800)) + run,
+              random.nextInt(20, run % 2 == 0 ? 900 : 100)));
     }
 
     Run job = world.job(texts).start();

@@ -251,7 +251,8 @@ final class Service {
             : request.get("messages").findValuesAsText("content").stream()
                 .mapToLong(String::length)
                 .sum();
-    arrival.inputTokens = (long) Math.ceil(bytes * tokensPerByte.applyAsDouble(arrival.texts.getFirst()));
+    arrival.inputTokens =
+        (long) Math.ceil(bytes * tokensPerByte.applyAsDouble(arrival.texts.getFirst()));
     Map<String, Object> body =
         new HashMap<>(
             request.has("input") ? embeddings(arrival) : chat(arrival, fieldOfRows(request, "id")));
