@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.send;
 
+import static com.google.common.base.Verify.verify;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -17,7 +18,7 @@ class WriteFuseTest {
     public static void main(String[] arguments) {
       boolean inWrite = Boolean.parseBoolean(arguments[0]);
       BooleanSupplier check = () -> !inWrite || run("kill -STOP $PPID") == 0;
-      new WriteFuse(Duration.ofSeconds(3)).guard(BooleanSupplier::getAsBoolean, check);
+      new WriteFuse(Duration.ofSeconds(3)).guard(allowed -> verify(allowed.getAsBoolean()), check);
       run("kill -STOP $PPID; sleep 4; kill -CONT $PPID");
     }
 
