@@ -8,6 +8,9 @@ Workers ask the leader for it before each merge or deletion, and drop nothing if
 Files are deleted in no order, so a dead answer can outlast its dead replacement by a day or two. Raising the setting just then would revive it. So each change also records the date before which no answer is used again.
 `ExpiryTest` checks both properties over 2,000 generated histories.
 
+**A setting that stays low** overrides the other two times ([Z2712](bugs/Z2712-expiry-waits-for-use.md)). It settles after three days, and deletion begins a day later, so that a raise which races with a sweep knows what may be gone. This cut is never written into a file: a backup proves succession by the times in names, and those must not fall.
+The leader leaves out of it whatever the oldest unfinished job may read.
+
 **Options that were dropped,** none of them built:
 
 | option | fault |
@@ -16,5 +19,5 @@ Files are deleted in no order, so a dead answer can outlast its dead replacement
 | A replacement takes the expiry of what it replaces | Its buyer does not always see that. It is kept as a second guard, for statements that still run under an old setting |
 | A file beside the answers | It would be written apart from the commit of `ALTER MODEL` |
 
-**Cost.** One request to the leader for each merge. After the setting is lowered, new answers stay in the store until the old setting's last ones go. A load no longer skips expired files.
+**Cost.** One request to the leader for each merge. A load no longer skips expired files.
 A file that outlives the time in its name is not missed if it vanishes, until a merge gives it a new name.

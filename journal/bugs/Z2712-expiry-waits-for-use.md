@@ -1,10 +1,13 @@
 # Z2712. Expired answers stay while nobody uses their model
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the manual's caveats
-Test: `ExpiryTest.aSettingThatHasStayedLowBringsExpiryForward`
+Test: `ExpiryTest.aSettingThatHasStayedLowBringsExpiryForward`, `RunsTest.aSettingThatHasStayedLowTakesTheOlderAnswersOutOfARun`, `RunsTest.anAnswerLeavesItsRunWithinADayOfItsExpiry`
 
-Expired answers stayed for up to three days, where the recipe for an erasure promised one.
+Expired answers stayed for up to three days, where the recipe for an erasure promised one. The first and the last test were seen to fail.
 
-**Fixed in part.** A run waited a further day before it was rewritten. Each sweep now rewrites it, whether or not its model is used (`RunsTest.anAnswerLeavesItsRunWithinADayOfItsExpiry`, seen to fail). That leaves 24 to 30 hours: a day for the statements that began in time, and the six hours between sweeps. A run whose answers expire all the time is rewritten up to four times a day, and not once. No tester has tried this.
+- **A run waited a further day** before it was rewritten. Each sweep now rewrites it, whether or not its model is used. That leaves 24 to 30 hours: a day for the statements that began in time, and the six hours between sweeps.
+- **After `cache_ttl` was lowered,** answers stayed until the old setting had run out, since an hour's mistake must not delete a month's answers. A setting that has lasted three days now [decides alone](../answer-expiry.md).
 
-**Open.** After `cache_ttl` is lowered, answers stay until the old setting has run out. By the present setting alone, [an hour's mistake deletes a month's answers](../answer-expiry.md). A fix needs a waiting time after the change, must spare what running jobs and open batches need, and must keep backups' proofs of expiry true. It was not built.
+A job that can still be resumed holds back what it may read, of every model, as it does its tables' files. 0.4.0 recorded no change of the setting, so one that was lowered there counts from its next change.
+
+**Cost.** A run whose answers expire all the time is rewritten up to four times a day, and not once. Raising the setting after three days no longer brings the older answers back.

@@ -29,6 +29,7 @@ import dev.lanternfish.engine.coordination.Periodic;
 import dev.lanternfish.engine.job.AutoOptimizer;
 import dev.lanternfish.engine.job.IndexUpkeep;
 import dev.lanternfish.engine.job.JobBatches;
+import dev.lanternfish.engine.job.JobEntry;
 import dev.lanternfish.engine.job.JobHistory;
 import dev.lanternfish.engine.job.JobMeters;
 import dev.lanternfish.engine.job.JobOwners;
@@ -148,7 +149,7 @@ public final class Coordinator implements Backend, AutoCloseable {
             InstantSource.system());
     coordinators.answer(BatchTask.MAY_SEND, batches::maySend);
     coordinators.answer(
-        Lifetimes.GET, _ -> Erasures.lifetimes(new CatalogView(catalog.snapshot())));
+        Lifetimes.GET, _ -> JobEntry.answerLifetimes(new CatalogView(catalog.snapshot())));
     jobMeters = new JobMeters(jobs);
     sessions = new Sessions(services, jobs);
     revocations = new Revocations(services, sessions);

@@ -53,6 +53,9 @@ public interface AnswerDisk extends AutoCloseable {
   /** When the last upload that left nothing behind began, by the loop's clock. Any thread. */
   long uploadedAtNanos();
 
+  /** Begins the next upload sooner, since rows wait for it. */
+  void hurry();
+
   /** False while too many answers wait for the disk or the store. */
   boolean hasRoom();
 

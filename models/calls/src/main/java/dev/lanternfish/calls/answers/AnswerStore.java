@@ -13,7 +13,9 @@ import dev.lanternfish.net.Rpc;
 import dev.lanternfish.store.ObjectStore;
 import java.util.HashMap;
 import java.util.List;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,7 @@ public final class AnswerStore implements AutoCloseable {
   private final Replicator replicator;
   private final Map<CacheNamespace, OpenNamespace> namespaces = new HashMap<>();
   private final Map<Long, SharedNamespace> shared = new HashMap<>();
+  private final Set<CacheNamespace> withUnflushedOverrides = new HashSet<>();
   private Map<CallKey, ? extends Pursuit> pursued = Map.of();
 
   /** Completes once all that was flushed is on the disk and on another worker. */
@@ -159,17 +162,28 @@ public final class AnswerStore implements AutoCloseable {
     open(namespace).put(key, stored);
   }
 
+  /**
+   * Puts an answer in the place of one that is still usable. Its loss would bring that one back, so
+   * if no other worker takes it, it counts as replicated only once the store has it.
+   */
+  public void override(CacheNamespace namespace, CallKey key, Stored stored) {
+    withUnflushedOverrides.add(namespace);
+    put(namespace, key, stored);
+  }
+
   /** Spools a group of puts, and then sends them to their shards' owners and to a second worker. */
   void write(CacheNamespace namespace, List<Entry> entries) {
     unflushedPuts -= entries.size();
     node.membership().noteAnswers(namespace.currentGateway(node.membership()), Entry.size(entries));
+    boolean overrides = withUnflushedOverrides.remove(namespace);
     CompletableFuture<Void> held =
         disk.spool(namespace.id(), entries)
             .thenCompose(
                 series -> {
                   forwarder.forward(namespace, series, entries);
                   return replicator.replicate(namespace, entries);
-                });
+                })
+            .thenCompose(taken -> overrides && !taken ? uploadNow() : completedFuture(null));
     replicated = CompletableFuture.allOf(replicated, held).exceptionally(_ -> null);
   }
 
@@ -188,6 +202,17 @@ public final class AnswerStore implements AutoCloseable {
   public CompletableFuture<Void> uploaded() {
     var done = new CompletableFuture<Void>();
     replicate().thenRun(() -> awaitUpload(node.loop().nanos(), done));
+    return done;
+  }
+
+  private CompletableFuture<Void> uploadNow() {
+    var done = new CompletableFuture<Void>();
+    node.loop()
+        .execute(
+            () -> {
+              awaitUpload(node.loop().nanos(), done);
+              disk.hurry();
+            });
     return done;
   }
 

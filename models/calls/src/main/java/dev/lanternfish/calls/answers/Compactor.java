@@ -229,12 +229,13 @@ final class Compactor {
         new ShardAssignment(membership.activeWorkers().stream().map(Member::peer).toList());
     for (Listed run : SegmentListing.list(store, CacheNamespace.RUNS)) {
       try {
+        long namespace = CacheNamespace.ofFile(run.file().key());
+        AnswerLifetime lifetime = lifetimes.of(namespace);
         if (shares
                 .owner(ShardAssignment.shardOf(run.name().series()))
                 .equals(membership.self().peer())
-            && RunDirectory.read(store, run.file()).firstExpiryMillis <= nowMillis) {
-          long namespace = CacheNamespace.ofFile(run.file().key());
-          merge(namespace, List.of(run), _ -> 0, lifetimes.of(namespace), nowMillis);
+            && lifetime.mayHaveExpired(RunDirectory.read(store, run.file()).firstExpiryMillis, nowMillis)) {
+          merge(namespace, List.of(run), _ -> 0, lifetime, nowMillis);
         }
       } catch (RuntimeException e) {
         LOG.debug("expired answers stay in {} for now", run.file().key(), e);

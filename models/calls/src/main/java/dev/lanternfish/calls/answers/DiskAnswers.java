@@ -192,6 +192,11 @@ public final class DiskAnswers implements AnswerDisk {
   }
 
   @Override
+  public void hurry() {
+    upkeep.hurry();
+  }
+
+  @Override
   public boolean hasRoom() {
     return !local.isSpoolFull()
         && unwrittenBytes.get() + upkeep.writer.heapBytes() < limits.heapBytes();

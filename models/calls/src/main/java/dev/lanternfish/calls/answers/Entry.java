@@ -119,7 +119,7 @@ record Entry(byte[] bytes) {
   }
 
   Entry keptFor(AnswerLifetime lifetime) {
-    long expiry = lifetime.expiry(storedAtMillis(), expiresAtMillis());
+    long expiry = lifetime.longestExpiry(storedAtMillis(), expiresAtMillis());
     if (expiry == expiresAtMillis()) {
       return this;
     }

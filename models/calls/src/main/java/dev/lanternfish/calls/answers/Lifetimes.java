@@ -2,7 +2,9 @@ package dev.lanternfish.calls.answers;
 
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.net.Method;
+import com.google.common.collect.Maps;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Optional;
 
@@ -25,6 +27,11 @@ public record Lifetimes(Map<Long, AnswerLifetime> byNamespace) {
                     .thenApply(Optional::of)
                     .exceptionally(_ -> Optional.empty())
                     .join());
+  }
+
+  public Lifetimes sparingJobOf(Instant submitted) {
+    return new Lifetimes(
+        Map.copyOf(Maps.transformValues(byNamespace, each -> each.sparingJobOf(submitted.toEpochMilli()))));
   }
 
   /** A view's answers are written to last for ever. */

@@ -34,25 +34,25 @@ final class Replicator {
     this.membership = membership;
   }
 
-  /** Takes answers that are in the spool. Completes once a worker has them, or none answers. */
-  CompletableFuture<Void> replicate(CacheNamespace namespace, List<Entry> entries) {
+  /** Takes answers that are in the spool. Completes with whether another worker has them. */
+  CompletableFuture<Boolean> replicate(CacheNamespace namespace, List<Entry> entries) {
     long now = loop.nanos();
     silentSince.values().removeIf(since -> now - since > AVOID_NANOS);
     return send(Suppliers.memoize(new Replicas.Group(namespace, entries, now)::encode), MOST_TRIES);
   }
 
-  private CompletableFuture<Void> send(Supplier<byte[]> frame, int tries) {
+  private CompletableFuture<Boolean> send(Supplier<byte[]> frame, int tries) {
     if (tries == 0 || !(choose() instanceof Peer holder)) {
-      return completedFuture(null);
+      return completedFuture(false);
     }
     boolean wasSilent = silentSince.containsKey(holder);
     CompletableFuture<Void> held = rpc.call(holder, Replicas.HOLD, frame.get());
     if (wasSilent) {
       // No worker answers, and waiting for them each time would leave the quota unused.
       held.thenRun(() -> silentSince.remove(holder));
-      return completedFuture(null);
+      return completedFuture(false);
     }
-    return held.exceptionallyCompose(
+    return held.thenApply(_ -> true).exceptionallyCompose(
         _ -> {
           silentSince.put(holder, loop.nanos());
           return send(frame, tries - 1);

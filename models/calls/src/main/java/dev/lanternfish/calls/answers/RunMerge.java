@@ -144,7 +144,7 @@ final class RunMerge {
     }
     return Iterators.filter(
         Iterators.transform(newest, entry -> entry.keptFor(known)),
-        entry -> entry.expiresAtMillis() > nowMillis);
+        entry -> known.expiry(entry.storedAtMillis(), entry.expiresAtMillis()) > nowMillis);
   }
 
   private Segment.Name name(BitSet shards) {
@@ -152,7 +152,7 @@ final class RunMerge {
     bits.set(ShardAssignment.SHARDS);
     AnswerLifetime known = Objects.requireNonNullElse(lifetime, AnswerLifetime.AS_WRITTEN);
     long expiresAt =
-        inputs.stream().mapToLong(input -> input.name().expiry(known)).max().orElseThrow();
+        inputs.stream().map(Listed::name).mapToLong(name -> known.longestExpiry(name.createdAtMillis(), name.expiresAtMillis())).max().orElseThrow();
     return new Segment.Name(nowMillis, expiresAt, Segment.newSeries(), bits);
   }
 

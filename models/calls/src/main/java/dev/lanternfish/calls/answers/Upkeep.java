@@ -14,6 +14,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -27,6 +28,7 @@ import org.slf4j.LoggerFactory;
 final class Upkeep implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
   private static final Duration UPLOADS = Duration.ofSeconds(1);
+  private static final Duration HURRIED_UPLOADS = Duration.ofMillis(100);
   private static final Duration CHECKS = Duration.ofSeconds(5);
   private static final Duration REPAIRS = Duration.ofSeconds(20);
   private static final Duration LONGEST_SERIES = Duration.ofMinutes(10);
@@ -46,8 +48,10 @@ final class Upkeep implements AutoCloseable {
   private final ScheduledExecutorService threads =
       Executors.newScheduledThreadPool(
           8, Thread.ofPlatform().name("answers-upkeep").daemon().factory());
+  private final AtomicBoolean hurried = new AtomicBoolean();
   private final Set<Long> namespaces = ConcurrentHashMap.newKeySet();
   private final Set<Long> recentlyUsed = ConcurrentHashMap.newKeySet();
+  private long nextUploadNanos = System.nanoTime();
 
   Upkeep(
       ObjectStore store,
@@ -71,7 +75,7 @@ final class Upkeep implements AutoCloseable {
             namespace -> retirements.checkLater(List.of(namespace)));
     namespaces.addAll(local.namespaces());
     mayHaveMissedNews();
-    every(Duration.ZERO, UPLOADS, writer::upload);
+    every(Duration.ZERO, HURRIED_UPLOADS, this::uploadIfDue);
     every(Duration.ZERO, UPLOADS, () -> local.keepUnderCap(runs));
     every(UPLOADS, UPLOADS, this::recordSegments);
     every(CHECKS, CHECKS, compactor::compact);
@@ -90,6 +94,20 @@ final class Upkeep implements AutoCloseable {
   void mayHaveMissedNews() {
     retirements.checkLater(namespaces);
     namespaces.forEach(compactor::review);
+  }
+
+  void hurry() {
+    hurried.set(true);
+  }
+
+  private void uploadIfDue() {
+    boolean awaited = hurried.getAndSet(false);
+    if (awaited || System.nanoTime() - nextUploadNanos >= 0) {
+      nextUploadNanos = System.nanoTime() + UPLOADS.toNanos();
+      if (writer.upload() && awaited) {
+        recordSegments();
+      }
+    }
   }
 
   private synchronized void recordSegments() {

@@ -111,7 +111,11 @@ final class NamespaceAccess implements PackVerdicts.Place {
     long stamp = Math.max(atMillis, old == null ? 0 : old.storedAtMillis() + 1);
     long expiry = Math.max(expiry(), old == null ? 0 : old.expiresAtMillis());
     var stored = new Stored(stamp, expiry, writer, value.bytes(), old != null, packCheck);
-    services.storage().put(namespace, key, stored);
+    if (old != null && statement.models().cache() == ModelSettings.Cache.OFF) {
+      services.storage().override(namespace, key, stored);
+    } else {
+      services.storage().put(namespace, key, stored);
+    }
     replaced.note(namespace, stored);
   }
 

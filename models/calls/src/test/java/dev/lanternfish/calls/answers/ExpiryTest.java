@@ -6,7 +6,6 @@ import static dev.lanternfish.calls.answers.Samples.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.AnswerLifetime;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -20,6 +19,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class ExpiryTest {
+  private static final AnswerLifetime LOWERED =
+      AnswerLifetime.of(Duration.ofDays(30)).changedTo(Duration.ofDays(1), NOW);
+
   private final WatchedStore store = new WatchedStore();
   @TempDir private Path folder;
 
@@ -109,10 +111,31 @@ class ExpiryTest {
   }
 
   @Test
-  @KnownBug("Z2712")
   void aSettingThatHasStayedLowBringsExpiryForward() {
     AnswerLifetime lowered =
         AnswerLifetime.of(Duration.ofDays(30)).changedTo(Duration.ofDays(1), NOW + 1);
     assertThat(lowered.expiry(NOW, NOW + 31 * DAY)).isLessThan(NOW + 7 * DAY);
+  }
+
+  @Test
+  void aLowSettingThatIsTakenBackInTimeCostsNoAnswer() {
+    long bought = NOW - 20 * DAY;
+    AnswerLifetime restored = LOWERED.changedTo(Duration.ofDays(30), NOW + 3 * DAY - 1);
+    assertThat(LOWERED.expiry(bought, bought + 31 * DAY)).isEqualTo(NOW + 4 * DAY);
+    assertThat(restored.expiry(bought, bought + 31 * DAY)).isEqualTo(bought + 31 * DAY);
+    assertThat(restored.usableSinceMillis()).isLessThan(bought);
+  }
+
+  @Test
+  void aLowSettingSparesWhatAnUnfinishedJobMayRead() {
+    long bought = NOW - 20 * DAY;
+    long written = bought + 31 * DAY;
+    assertThat(LOWERED.sparingJobOf(NOW - 1).expiry(bought, written)).isEqualTo(written);
+
+    AnswerLifetime besideALaterJob = LOWERED.sparingJobOf(NOW + 5 * DAY);
+    assertThat(besideALaterJob.expiry(bought, written)).isEqualTo(NOW + 4 * DAY);
+    assertThat(besideALaterJob.expiry(NOW + 5 * DAY, NOW + 40 * DAY))
+        .as("a batch's answer, which is written to outlast its job's deadline")
+        .isEqualTo(NOW + 40 * DAY);
   }
 }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.nio.file.Path;
@@ -19,6 +18,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -96,33 +96,28 @@ class ReplacementsTest {
   }
 
   @Test
-  @KnownBug("Z3140")
   void aFileThatIsLostWithItsWriterJustAfterItsUploadBringsNoAnswerBack() {
     uploadUnmarked(first, 1);
-    var uploaded = new CompletableFuture<String>();
-    ObjectStore untilUploaded =
+    var isLost = new AtomicBoolean();
+    ObjectStore untilLost =
         Reflection.newProxy(
             ObjectStore.class,
             (_, method, arguments) -> {
-              if (uploaded.isDone()) {
+              if (isLost.get()) {
                 throw StoreException.unclear("its machine is lost", null);
               }
-              Object result = method.invoke(store, arguments);
-              if (method.getName().equals("put")
-                  && arguments[0] instanceof String key
-                  && key.startsWith(CacheNamespace.ROOT)) {
-                uploaded.complete(key);
-              }
-              return result;
+              return method.invoke(store, arguments);
             });
-    try (var lost = new Worker(folder.resolve("lost"), untilUploaded, 1 << 30)) {
-      lost.putAndReplicate(replacements(1));
-      assertThat(uploaded).succeedsWithin(Duration.ofMinutes(1));
+    try (var lost = new Worker(folder.resolve("lost"), untilLost, 1 << 30)) {
+      lost.overrideAndReplicate(replacements(1));
+      isLost.set(true);
     }
-    store.delete(uploaded.join());
+    assertThat(store.list(CacheNamespace.ROOT)).hasSize(2);
+    String uploaded = store.list(CacheNamespace.ROOT).getLast().key();
+    store.delete(uploaded);
 
     try (Worker worker = worker()) {
-      assertThatThrownBy(() -> worker.find(first)).hasMessageContaining(uploaded.join());
+      assertThatThrownBy(() -> worker.find(first)).hasMessageContaining(uploaded);
     }
   }
 

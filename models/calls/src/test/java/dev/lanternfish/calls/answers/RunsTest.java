@@ -217,11 +217,34 @@ class RunsTest {
     }
   }
 
+  @Test
+  void aSettingThatHasStayedLowTakesTheOlderAnswersOutOfARun() throws IOException {
+    List<Entry> older = upload(samples.entries(10, 9, NOW + 31 * DAY));
+    var later = new Stored(NOW + 5 * DAY, NOW + 36 * DAY, 1, new byte[9]);
+    List<Entry> newer =
+        upload(samples.entries(10, 9).stream().map(each -> Entry.of(each.key(), later)).toList());
+    compactAll(NOW + 5 * DAY);
+    AnswerLifetime lowered =
+        AnswerLifetime.of(Duration.ofDays(30)).changedTo(Duration.ofDays(7), NOW + 6 * DAY);
+
+    for (int day : List.of(9, 10)) {
+      purge(new Lifetimes(Map.of(NAMESPACE, lowered)), NOW + day * DAY);
+      try (RunCache cache = cache(0)) {
+        assertThat(found(cache.of(NAMESPACE), older)).hasSize(day == 9 ? 10 : 0);
+        assertThat(found(cache.of(NAMESPACE), newer)).hasSize(10);
+      }
+    }
+  }
+
   private void purge(long nowMillis) throws IOException {
+    purge(Lifetimes.AS_WRITTEN, nowMillis);
+  }
+
+  private void purge(Lifetimes lifetimes, long nowMillis) throws IOException {
     try (Worker worker = new Worker(folder.resolve("worker"), store, 1 << 30);
         LocalAnswers local = new LocalAnswers(folder.resolve("local"), 1 << 20, 1 << 30)) {
       new Compactor(store, worker.answers.node, local, new Retirements(store))
-          .purge(Lifetimes.AS_WRITTEN, nowMillis);
+          .purge(lifetimes, nowMillis);
     }
   }
 

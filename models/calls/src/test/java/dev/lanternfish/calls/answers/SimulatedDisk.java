@@ -256,6 +256,11 @@ public final class SimulatedDisk implements AnswerDisk {
   }
 
   @Override
+  public void hurry() {
+    loop.schedule(this::upload, SECONDS.toNanos(1) / 10);
+  }
+
+  @Override
   public boolean hasRoom() {
     return true;
   }

@@ -147,6 +147,16 @@ final class Worker implements Membership, AutoCloseable {
 
   void putAndReplicate(List<Entry> entries) {
     put(entries);
+    replicate();
+  }
+
+  void overrideAndReplicate(List<Entry> entries) {
+    loop.execute(
+        () -> entries.forEach(each -> answers.override(NAMESPACE, each.key(), each.stored())));
+    replicate();
+  }
+
+  private void replicate() {
     CompletableFuture.completedFuture(NAMESPACE)
         .thenComposeAsync(_ -> answers.replicate(), loop)
         .join();

@@ -12,6 +12,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.ModelSettings.Cache;
+import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.statement.StatementContext;
 import io.airlift.slice.Slices;
 import java.time.Duration;
@@ -73,6 +74,25 @@ class ReplacedAnswersTest extends Simulated {
     query.clockSkewMillis = 1000L * seconds;
 
     assertThat(ask(keptOpen(query))).isEqualTo(fresh);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "1, 4", "2, 0", "2, 4"})
+  void replacementsOutliveAWorkerThatIsLostAsTheirStatementEnds(int workers, int secondsOfOutage) {
+    for (int seed = 0; seed < 5; seed++) {
+      start(seed, workers, new Quota(1000, 0, 0, 0));
+      askAfresh();
+      world.time.run(2 + world.time.random.nextDouble());
+      world.store.refusesUploads = true;
+      world.time.after(Timeline.nanos(secondsOfOutage), () -> world.store.refusesUploads = false);
+      List<Answer> fresh = askAfresh();
+
+      world.kill(world.workers.getFirst());
+      world.addWorker();
+      world.time.run(5);
+
+      assertThat(ask(open(false, Cache.ON))).isEqualTo(fresh);
+    }
   }
 
   @Test

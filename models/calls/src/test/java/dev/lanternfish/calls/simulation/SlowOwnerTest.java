@@ -13,6 +13,7 @@ import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.statement.Workload;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -136,6 +137,18 @@ class SlowOwnerTest extends Simulated {
 
     Run query = world.query(rows("asked", 100)).start();
     assertThat(query.finish().assertRight().seconds).isLessThan(2.5);
+  }
+
+  @Test
+  @KnownBug("Z3920")
+  void aSmallQueryDoesNotBuyWhatASlowWorkerHasJustBought() {
+    world.store.refusesUploads = true;
+    world.query(rows("row", 100)).finish();
+    world.network.starvedPeriod = Timeline.nanos(8);
+    world.control.setSlowedBy(starve().member, Resource.PROCESSOR);
+
+    world.query(rows("row", 100)).finish().assertRight();
+    assertThat(gateway.arrivals.size()).isEqualTo(100);
   }
 
   @Test

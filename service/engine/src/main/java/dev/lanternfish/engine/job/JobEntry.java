@@ -2,6 +2,8 @@ package dev.lanternfish.engine.job;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.calls.answers.Lifetimes;
+import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
@@ -100,6 +102,17 @@ public record JobEntry(
         .filter(JobEntry::isRunning)
         .map(JobEntry::run)
         .collect(Collectors.toSet());
+  }
+
+  /** When answers may be deleted, given the jobs that run or can be resumed. */
+  public static Lifetimes answerLifetimes(CatalogView catalog) {
+    Lifetimes lifetimes = Erasures.lifetimes(catalog);
+    return catalog.list(KEYSPACE).stream()
+        .filter(job -> job.state != State.COMMITTED)
+        .map(JobEntry::submitted)
+        .min(Instant::compareTo)
+        .map(lifetimes::sparingJobOf)
+        .orElse(lifetimes);
   }
 
   /** Names the run that holds this epoch. */
