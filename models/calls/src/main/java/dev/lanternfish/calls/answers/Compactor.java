@@ -234,7 +234,8 @@ final class Compactor {
         if (shares
                 .owner(ShardAssignment.shardOf(run.name().series()))
                 .equals(membership.self().peer())
-            && lifetime.mayHaveExpired(RunDirectory.read(store, run.file()).firstExpiryMillis, nowMillis)) {
+            && lifetime.mayHaveExpired(
+                RunDirectory.read(store, run.file()).firstExpiryMillis, nowMillis)) {
           merge(namespace, List.of(run), _ -> 0, lifetime, nowMillis);
         }
       } catch (RuntimeException e) {

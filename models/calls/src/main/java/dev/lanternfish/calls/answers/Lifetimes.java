@@ -1,8 +1,8 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.net.Method;
-import com.google.common.collect.Maps;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Map;
@@ -31,7 +31,9 @@ public record Lifetimes(Map<Long, AnswerLifetime> byNamespace) {
 
   public Lifetimes sparingJobOf(Instant submitted) {
     return new Lifetimes(
-        Map.copyOf(Maps.transformValues(byNamespace, each -> each.sparingJobOf(submitted.toEpochMilli()))));
+        Map.copyOf(
+            Maps.transformValues(
+                byNamespace, each -> each.sparingJobOf(submitted.toEpochMilli()))));
   }
 
   /** A view's answers are written to last for ever. */

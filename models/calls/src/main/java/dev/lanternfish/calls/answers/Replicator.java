@@ -52,11 +52,12 @@ final class Replicator {
       held.thenRun(() -> silentSince.remove(holder));
       return completedFuture(false);
     }
-    return held.thenApply(_ -> true).exceptionallyCompose(
-        _ -> {
-          silentSince.put(holder, loop.nanos());
-          return send(frame, tries - 1);
-        });
+    return held.thenApply(_ -> true)
+        .exceptionallyCompose(
+            _ -> {
+              silentSince.put(holder, loop.nanos());
+              return send(frame, tries - 1);
+            });
   }
 
   /** A fixed one of the workers that answer, on another host if there is one. */

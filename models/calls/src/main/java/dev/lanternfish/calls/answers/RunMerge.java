@@ -152,7 +152,11 @@ final class RunMerge {
     bits.set(ShardAssignment.SHARDS);
     AnswerLifetime known = Objects.requireNonNullElse(lifetime, AnswerLifetime.AS_WRITTEN);
     long expiresAt =
-        inputs.stream().map(Listed::name).mapToLong(name -> known.longestExpiry(name.createdAtMillis(), name.expiresAtMillis())).max().orElseThrow();
+        inputs.stream()
+            .map(Listed::name)
+            .mapToLong(name -> known.longestExpiry(name.createdAtMillis(), name.expiresAtMillis()))
+            .max()
+            .orElseThrow();
     return new Segment.Name(nowMillis, expiresAt, Segment.newSeries(), bits);
   }
 

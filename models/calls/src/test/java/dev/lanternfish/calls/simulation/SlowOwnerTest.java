@@ -146,6 +146,7 @@ class SlowOwnerTest extends Simulated {
     world.query(rows("row", 100)).finish();
     world.network.starvedPeriod = Timeline.nanos(8);
     world.control.setSlowedBy(starve().member, Resource.PROCESSOR);
+    world.time.run(1);
 
     world.query(rows("row", 100)).finish().assertRight();
     assertThat(gateway.arrivals.size()).isEqualTo(100);

@@ -3,7 +3,6 @@ package dev.lanternfish.engine.job;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.answers.Lifetimes;
-import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
@@ -13,6 +12,7 @@ import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.activity.TrackedStatement;
+import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.tables.WriteClaim;
 import java.time.Duration;
