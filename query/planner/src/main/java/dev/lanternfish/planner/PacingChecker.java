@@ -1,5 +1,6 @@
 package dev.lanternfish.planner;
 
+import dev.lanternfish.plan.Concatenation;
 import static com.google.common.base.Verify.verify;
 
 import dev.lanternfish.plan.Cutoff;
@@ -39,7 +40,7 @@ final class PacingChecker {
         switch (node) {
           case Limit _, Cutoff _, KeepCandidates _ -> true;
           case Sort sort -> limitAbove && sort.presorted() > 0;
-          case TopK _, GroupingSets _, Recursion _, TableWrite _ -> false;
+          case TopK _, Concatenation _, GroupingSets _, Recursion _, TableWrite _ -> false;
           default -> limitAbove;
         };
     List<PlanNode> inputs = node.inputs();

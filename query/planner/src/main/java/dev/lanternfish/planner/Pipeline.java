@@ -78,22 +78,23 @@ import java.util.function.BiFunction;
  * @param demand what the client wants of the result
  * @param smallRows the most rows that are not worth sharing out among the workers
  * @param candidatesFirst whether LIMITs take the form of {@link CandidatesFirst}
+ * @param keepsPlan whether random answers that a job or a view has paid for are found only by the plan that 0.4.0 made
  */
 record Pipeline(
     StatementContext context,
     Estimator estimator,
     Demand demand,
     long smallRows,
-    boolean candidatesFirst) {
+    boolean candidatesFirst, boolean keepsPlan) {
   private static final Pass PRUNE = withOutputs("NarrowShared.columns", NarrowShared::columns);
   private static final Pass PUSH_DOWN_FILTERS = each("PushDownFilters", PushDownFilters::apply);
 
   Pipeline(StatementContext context, Estimator estimator, Demand demand, long smallRows) {
-    this(context, estimator, demand, smallRows, false);
+    this(context, estimator, demand, smallRows, false, false);
   }
 
   Pipeline withCandidatesFirst() {
-    return new Pipeline(context, estimator, demand, smallRows, true);
+    return new Pipeline(context, estimator, demand, smallRows, true, keepsPlan);
   }
 
   /**
@@ -158,7 +159,7 @@ record Pipeline(
         each("StopRecursions", StopRecursions::apply),
         whole(
             "SpellOutOrder",
-            rel -> SpellOutOrder.apply(rel, new CollectedLists(rel).reachAQuestion())),
+            rel -> SpellOutOrder.apply(rel, new CollectedLists(rel).reachAQuestion(), keepsPlan)),
         each("LowerValues", LowerValues::apply),
         each("LowerSetOperations", LowerSetOperations::apply),
         each("LowerAggregates", LowerAggregates::apply),

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner;
 
+import dev.lanternfish.planner.algebra.Terms;
 import com.google.common.base.Suppliers;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.statement.StatementContext;
@@ -68,14 +69,15 @@ public final class Planner {
 
   private final Environment environment;
   private final long smallRows;
+ private final boolean earlierJob;
 
   public Planner(Environment environment) {
-    this(environment, SMALL_TABLE_ROWS);
+    this(environment, SMALL_TABLE_ROWS, false);
   }
 
-  private Planner(Environment environment, long smallRows) {
+  private Planner(Environment environment, long smallRows, boolean earlierJob) {
     this.environment = environment;
-    this.smallRows = smallRows;
+    this.smallRows = smallRows; this.earlierJob = earlierJob;
   }
 
   public Estimator estimator() {
@@ -84,8 +86,10 @@ public final class Planner {
 
   /** Takes the most rows that are not worth sharing out among the workers. */
   public Planner withSmallTables(long rows) {
-    return new Planner(environment, rows);
-  }
+    return new Planner(environment, rows, earlierJob); }
+
+ /** Takes whether it plans a job that an earlier release may have started. */
+ public Planner forEarlierJob(boolean earlier) { return new Planner(environment, smallRows, earlier); }
 
   /**
    * Plans a query, or the writing of its rows.
@@ -100,7 +104,7 @@ public final class Planner {
     Function<StatisticsSource, PlannedQuery> planWith =
         statistics ->
             planForLimits(
-                named, target, new Pipeline(context, new Estimator(statistics), demand, smallRows));
+                named, target, new Pipeline(context, new Estimator(statistics), demand, smallRows, false, keepsPlan(named)));
     return SecretViews.areIn(named)
         ? planWith
             .apply(new BlindStatistics(environment))
@@ -108,12 +112,20 @@ public final class Planner {
         : planWith.apply(environment);
   }
 
-  /** Takes the form that lets the query's LIMITs stop more calls. */
+  /** See {@link Pipeline#keepsPlan}. */
+ private boolean keepsPlan(Query query) {
+   return SharedQueries.relations(query.rel()).stream()
+     .flatMap(rel -> Rels.allNodes(rel).stream())
+     .flatMap(node -> Stream.concat(Rels.terms(node).stream(), Rels.subqueries(node).stream().map(Term.Subquery::value)))
+     .anyMatch(term -> Terms.anyPart(term, part -> part instanceof Term.ModelAnswer call && !call.model().reuseAnswers() && (earlierJob || call.model().common() != null)));
+ }
+
+ /** Takes the form that lets the query's LIMITs stop more calls. */
   private PlannedQuery planForLimits(
       Query named, @Nullable WriteTarget target, Pipeline streaming) {
     List<Query> streamed = streaming.finish(List.of(named));
     var stopped = new StoppedByLimits(streamed.getLast().rel(), streaming.estimator());
-    if (!stopped.keepsThePromise()) {
+    if (!streaming.keepsPlan() && !stopped.keepsThePromise()) {
       Pipeline trying = streaming.withCandidatesFirst();
       List<Query> tried = trying.finish(List.of(named));
       if (stopped.isBetteredBy(tried.getLast().rel())) {

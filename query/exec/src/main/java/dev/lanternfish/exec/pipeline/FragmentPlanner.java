@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.pipeline;
 
+import dev.lanternfish.exec.exchange.ConcatenatedSource;
 import com.google.common.base.Suppliers;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
@@ -86,6 +87,18 @@ public final class FragmentPlanner implements TaskPlanner {
     Supplier<List<PageQueue>> queues = queues(input.drivers(), 1);
     end(input.then(context -> new ExchangeSink.ToAll(List.of(queues.get().get(context.driver())))));
     return new Pipeline(1).then(_ -> new MergeSource(queues.get(), types, keys));
+  }
+
+  @Override
+  public Pipeline concatenate(List<Pipeline> inputs) {
+    List<Supplier<List<PageQueue>>> queues = new ArrayList<>();
+    for (Pipeline input : inputs) {
+      Supplier<List<PageQueue>> queue = queues(1, input.drivers());
+      end(input.then(_ -> new ExchangeSink.ToAll(queue.get())));
+      queues.add(queue);
+    }
+    return new Pipeline(1)
+        .then(_ -> new ConcatenatedSource(queues.stream().map(queue -> queue.get().getFirst()).toList()));
   }
 
   @Override

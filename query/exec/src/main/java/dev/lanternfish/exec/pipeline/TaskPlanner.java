@@ -32,6 +32,9 @@ public interface TaskPlanner {
   /** All the rows in one driver, in the order that each of the input's drivers has them in. */
   Pipeline merge(Pipeline input, List<SqlType> types, List<SortKey> keys);
 
+  /** The rows of one input after those of another, in one driver. */
+  Pipeline concatenate(List<Pipeline> inputs);
+
   /** The rows dealt out so that those with equal keys meet in one driver. No keys gather. */
   Pipeline partition(Pipeline input, List<SqlType> types, List<Integer> keys);
 

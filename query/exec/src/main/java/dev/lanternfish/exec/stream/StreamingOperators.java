@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.stream;
 
+import dev.lanternfish.plan.Concatenation;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.statement.StatementContext;
@@ -59,7 +60,8 @@ public final class StreamingOperators implements OperatorPlanner {
               planner
                   .plan(sets.input())
                   .then(_ -> new StreamingOperator(new GroupingSetPages(sets)));
-          case ValueRows values -> new Pipeline(1).then(_ -> source(values, statement));
+          case Concatenation all -> planner.concatenate(all.inputs().stream().map(planner::plan).toList());
+ case ValueRows values -> new Pipeline(1).then(_ -> source(values, statement));
           default -> null;
         });
   }

@@ -62,7 +62,7 @@ public final class CandidatesFirst {
   }
 
   public static Rel apply(Rel rel, List<Variable> outputs, Estimator estimator, boolean job) {
-    if (!suits(rel, job)) {
+    if (!suits(rel)) {
       return rel;
     }
     // All readers of a shared query must get the same rows, so all or none may take candidates.
@@ -87,10 +87,9 @@ public final class CandidatesFirst {
   }
 
   /**
-   * Proxies, ranked pairs, samples and {@code ai_agg} have plans of their own. A job or a view
-   * finds the random answers that it has paid for only by an unchanged plan.
+   * Proxies, ranked pairs, samples and {@code ai_agg} have plans of their own.
    */
-  private static boolean suits(Rel rel, boolean job) {
+  private static boolean suits(Rel rel) {
     Set<Term> random = new HashSet<>();
     for (Rel node : SharedQueries.nodes(rel)) {
       Set<Term> parts = new HashSet<>();
@@ -102,7 +101,7 @@ public final class CandidatesFirst {
             || call.recall() != null
             // Two nodes that share a random answer would key it by different rows.
             || (!call.model().reuseAnswers()
-                && (job || call.model().common() != null || !random.add(call)))) {
+                && !random.add(call))) {
           return false;
         }
       }

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.explain;
 
+import dev.lanternfish.plan.Concatenation;
 import static java.util.stream.Collectors.joining;
 
 import dev.lanternfish.core.expr.Expr;
@@ -134,7 +135,8 @@ record NodeText(Annotations annotations, ZoneId zone) {
                           function ->
                               function.function() + "(" + in.list(function.arguments()) + ")")
                       .collect(joining(", ")));
-      case RowIds _ -> List.of("Number the rows");
+      case Concatenation _ -> List.of("Union, one branch after another");
+ case RowIds _ -> List.of("Number the rows");
       case Recursion recursion ->
           List.of("Recursion" + (recursion.distinct() ? ", dropping rows seen before" : ""));
       case RoundSource source ->

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.physical;
 
+import dev.lanternfish.plan.logical.Ordering;
+import dev.lanternfish.plan.Concatenation;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Fragment;
@@ -164,6 +166,27 @@ final class FlowBuilder {
         inputs.getFirst().columns(),
         to,
         List.of());
+  }
+
+  /** One input's rows after another's. Each input is in the order, or has at most one row. */
+  Flow concatenate(List<Flow> inputs, List<Ordering> order) {
+    Placement placement =
+        inputs.stream().anyMatch(input -> input.placement() == Placement.COORDINATOR)
+            ? Placement.COORDINATOR
+            : Placement.SINGLE;
+    List<Flow> local = new ArrayList<>();
+    for (Flow input : inputs) {
+      // A fragment has at most one scan.
+      if (input.isDistributed() || (input.hasScan() && local.stream().anyMatch(Flow::hasScan))) {
+        List<Term> keys = order.stream().map(Ordering::value).toList();
+        List<SortKey> merged = operands(input, Set.copyOf(input.columns()), keys).sortKeys(order);
+        local.add(exchange(List.of(input), Partitioning.GATHER, merged, placement));
+      } else {
+        local.add(input);
+      }
+    }
+    PlanNode node = new Concatenation(local.stream().map(Flow::node).toList());
+    return start(node, inputs.getFirst().columns(), placement, List.of()).withOrder(true);
   }
 
   private int end(Flow input, Partitioning partitioning) {

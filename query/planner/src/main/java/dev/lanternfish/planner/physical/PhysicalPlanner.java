@@ -163,7 +163,9 @@ public final class PhysicalPlanner {
               plan(rows, needed, false).withOrder(true);
           case Rel.Sort sort when sort.presorted() > 0 && sort.input() instanceof Rel.Join join ->
               sortJoined(sort, join, below);
-          case Rel.Unary _ when GatedCalls.of(rel).orElse(null) instanceof GatedCalls gated ->
+          case Rel.Sort sort when sort.presorted() > 0 && sort.input() instanceof Rel.SetOperation union ->
+   flows.concatenate(branches(union), sort.orderBy());
+ case Rel.Unary _ when GatedCalls.of(rel).orElse(null) instanceof GatedCalls gated ->
               gated(gated, needed);
           case Rel.OfTrials node -> trials.plan(node, needed);
           case Rel.SetOperation union -> union(union);
@@ -445,9 +447,11 @@ public final class PhysicalPlanner {
         Assignment.zip(columns, branch.outputs()));
   }
 
-  private Flow union(Rel.SetOperation union) {
-    List<Flow> branches =
-        union.branches().stream().map(branch -> branch(branch, union.variables())).toList();
+  private List<Flow> branches(Rel.SetOperation union) {
+ return union.branches().stream().map(branch -> branch(branch, union.variables())).toList();
+ }
+
+ private Flow union(Rel.SetOperation union) { List<Flow> branches = branches(union);
     if (rounds instanceof Rounds step) {
       return step.read(branches.stream().map(step::addPart).toList(), union.variables());
     }

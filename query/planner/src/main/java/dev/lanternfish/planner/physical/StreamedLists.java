@@ -1,5 +1,9 @@
 package dev.lanternfish.planner.physical;
 
+import dev.lanternfish.planner.rewrite.DropConstantKeys;
+import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.plan.logical.Query;
+import java.util.ArrayList;
 import com.google.common.collect.Iterables;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Ordering;
@@ -53,10 +57,8 @@ final class StreamedLists {
   }
 
   /** The sort's rows, which one driver then gives in its order. Empty if it has to stay. */
-  static Optional<Rel> inPlaceOf(Rel.Sort sort, Estimator estimator) {
-    if (sort.presorted() > 0) {
-      return Optional.empty();
-    }
+  static Optional<Rel> inPlaceOf(Rel.Sort written, Estimator estimator) {
+ if (written.presorted() > 0 || !(DropConstantKeys.of(written) instanceof Rel.Sort sort) || sort.presorted() > 0) { return Optional.empty(); }
     return new StreamedLists(sort.orderBy(), estimator)
         .streamed(sort.input())
         .filter(rows -> rows.keys > 0 && Rels.free(sort).isEmpty())
@@ -79,8 +81,11 @@ final class StreamedLists {
           Optional.of(new Streamed(rel, 1, true, false));
       case Rel.Numbered(Rel rows, Variable id) when isKey(0, id) ->
           Optional.of(new Streamed(rel, 1, true, true)).filter(_ -> isRecursion(rows));
-      case Rel.Generate generate ->
-          streamed(generate.input()).map(rows -> generated(generate, rows));
+      case Rel.Numbered(Rel input, Variable id) ->
+  streamed(input).filter(rows -> isKey(rows.keys, id))
+   .map(rows -> new Streamed(Rels.withInput(rel, rows.rel), rows.keys + 1, true, rows.mayBeLong));
+ case Rel.SetOperation union when risesByFirstKey(union) -> Optional.of(inTurn(union));
+ case Rel.Generate generate -> streamed(generate.input()).map(rows -> generated(generate, rows));
       case Rel.Join join when join.kind() == JoinKind.INNER ->
           joined(join).or(() -> joined(Rels.rejoin(join, join.right(), join.left())));
       case Rel.Join join when join.kind() != JoinKind.FULL -> joined(join);
@@ -92,6 +97,19 @@ final class StreamedLists {
           streamed(sort.input()).filter(rows -> order.subList(0, rows.keys).equals(sort.orderBy()));
       default -> Optional.empty();
     };
+  }
+
+  /** Each branch gets a sort of its own, which may be left out in its turn. */
+  private Streamed inTurn(Rel.SetOperation union) {
+    List<Ordering> keys = order.stream().takeWhile(key -> key.value() instanceof Variable column && union.variables().contains(column)).toList();
+    List<Query> branches = new ArrayList<>();
+    for (Query branch : union.branches()) {
+      List<Ordering> own = keys.stream().map(key -> key.withValue(Terms.substitute(key.value(), union.columnsOf(branch)))).toList();
+      branches.add(new Query(DropConstantKeys.of(new Rel.Sort(branch.rel(), own)), branch.outputs()));
+    }
+    return new Streamed(
+        new Rel.Sort(new Rel.SetOperation(union.kind(), branches, union.variables()), keys, keys.size()),
+        keys.size(), false, true);
   }
 
   private Streamed generated(Rel.Generate generate, Streamed rows) {
@@ -151,12 +169,31 @@ final class StreamedLists {
 
   private boolean risesByFirstKey(Rel.Rows rows) {
     int column = Iterables.indexOf(rows.variables(), variable -> isKey(0, variable));
-    if (column < 0) {
-      return false;
-    }
-    long last = Long.MIN_VALUE;
-    for (List<Term> row : rows.rows()) {
-      if (!(row.get(column) instanceof Term.Literal(_, Long position)) || position <= last) {
+    return column >= 0 && rise(rows.rows().stream().map(row -> row.get(column)).toList());
+ }
+
+  /** A union of tables is sorted sooner on all workers. */
+  private boolean risesByFirstKey(Rel.SetOperation union) {
+    int column = Iterables.indexOf(union.variables(), variable -> isKey(0, variable));
+    return column >= 0
+        && Rels.nodes(union).stream().anyMatch(StreamedLists::mayBeEndless)
+        && rise(union.branches().stream().map(branch -> definition(branch.outputs().get(column), branch.rel())).toList());
+  }
+
+  private static boolean mayBeEndless(Rel node) {
+    return node instanceof Rel.Recursive || (node instanceof Rel.Generate series && ListedRows.mayBeEndless(series));
+  }
+
+  private static Term definition(Term value, Rel rows) {
+    return switch (rows) {
+      case Rel.Compute compute -> definition(Terms.substitute(value, Terms.definitions(compute.assignments())), compute.input());
+      case Rel.Unary node when Rels.keepsOrder(node) || node instanceof Rel.Sort -> definition(value, node.input());
+      default -> value;
+    };
+  }
+
+ private static boolean rise(List<Term> values) {
+ long last = Long.MIN_VALUE; for (Term value : values) { if (!(value instanceof Term.Literal(_, Long position)) || position <= last) {
         return false;
       }
       last = position;

@@ -25,11 +25,15 @@ public final class DropConstantKeys {
     return Rels.rewrite(rel, DropConstantKeys::ofNode);
   }
 
-  private static Rel ofNode(Rel node) {
+  /** The sort by its other keys, or its input if it has none. */
+ public static Rel of(Rel.Sort sort) {
+ List<Ordering> keys = sort.orderBy().stream().filter(key -> !isConstant(key.value(), sort.input())).toList();
+ return keys.isEmpty() ? sort.input() : new Rel.Sort(sort.input(), keys, sort.presorted());
+ }
+
+ private static Rel ofNode(Rel node) {
     if (node instanceof Rel.Sort sort) {
-      List<Ordering> keys =
-          sort.orderBy().stream().filter(key -> !isConstant(key.value(), sort.input())).toList();
-      return keys.isEmpty() ? sort.input() : new Rel.Sort(sort.input(), keys, sort.presorted());
+      return of(sort);
     }
     if (node instanceof Rel.Aggregate aggregate
         && aggregate.calls().isEmpty()

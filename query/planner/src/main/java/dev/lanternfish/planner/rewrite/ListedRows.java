@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.rewrite;
 
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.expr.value.Intervals;
 import dev.lanternfish.plan.JoinKind;
@@ -19,6 +20,7 @@ public final class ListedRows {
 
   private static final double SHORT_LIST_ROWS = 10;
   private static final double TABLE_PARTNERS = 2;
+ private static final double HELD_RECURSION_ROWS = 1000;
 
   private ListedRows() {}
 
@@ -49,7 +51,51 @@ public final class ListedRows {
 
   /** Whether a LIMIT above a join takes the rows in the order of its left side. */
   static boolean followsLeftSide(Rel.Join join) {
-    return startsWithList(join.left()) && (join.kind() == JoinKind.LEFT || isShort(join.right()));
+    return startsWithList(join.left()) && (join.kind() == JoinKind.LEFT || isList(join.right())); }
+
+  /** Whether a list that may be long is in a union, or on the right of a join. */
+ static boolean hasLongListInSecondPlace(Rel rel) {
+ return !isShort(rel) && switch (rel) {
+  case Rel.SetOperation _ -> true;
+  case Rel.Join join -> hasLongListInSecondPlace(join.left()) || (startsWithList(join.right()) && !isShort(join.right()) && !Rels.isLateral(join));
+  case Rel.Unary node -> hasLongListInSecondPlace(node.input());
+  default -> false;
+ };
+ }
+
+ /** Of two joined lists one is held, so one that may have no end must lead. */
+  static Rel withLongListsFirst(Rel rel) {
+    Rel node = rel instanceof Rel.Recursive ? rel : Rels.mapInputs(rel, ListedRows::withLongListsFirst);
+    return node instanceof Rel.Join join
+            && join.kind() == JoinKind.INNER
+            && !isShort(join.right())
+            && isList(join.left())
+            && isList(join.right())
+            && !Rels.isLateral(join)
+            && reach(join.right()) > reach(join.left())
+        ? Rels.rejoin(join, join.right(), join.left())
+        : node;
+  }
+
+  /** As {@link #length}, but a recursion with a condition is taken to end before a long series. */
+  private static double reach(Rel list) {
+    if (isShort(list)) {
+      return 0;
+    }
+    return Rels.nodes(list).stream().anyMatch(ListedRows::neverEnds)
+        ? Double.POSITIVE_INFINITY
+        : Math.max(MOST_SORTED_ROWS, longestSeries(list));
+  }
+
+  /** Whether it is a recursion whose step gives a row for each row. */
+  private static boolean neverEnds(Rel node) {
+    return node instanceof Rel.Recursive recursive
+        && Rels.nodes(recursive.step().rel()).stream()
+            .allMatch(part -> part instanceof Rel.Compute || part instanceof Rel.LastRound);
+  }
+
+  private static boolean isList(Rel rel) {
+    return isShort(rel) || canStream(rel);
   }
 
   /** Whether it makes a series whose end may be out of reach. */
@@ -79,17 +125,17 @@ public final class ListedRows {
     return length(rel) <= MOST_SORTED_ROWS;
   }
 
-  /** Whether only the leading list may be long, so that its sort need not wait for its end. */
+  /** Whether its sort need not wait for the end of the leading list, or of a union's lists. */
   private static boolean canStream(Rel rel) {
     return switch (rel) {
       case Rel.Rows _, Rel.Recursive _ -> true;
       case Rel _ when Rels.hasAtMostOneRow(rel) -> true;
-      case Rel.Join join when join.kind() == JoinKind.LEFT && !startsWithList(join.right()) ->
-          isShort(join.left()) || canStream(join.left());
+      case Rel.Join join when join.kind() == JoinKind.LEFT && !(startsWithList(join.right()) && Rels.isLateral(join)) -> isList(join.left());
+  case Rel.SetOperation union -> union.kind() == Rel.SetKind.UNION_ALL && Rels.inputs(union).stream().allMatch(ListedRows::isList);
       case Rel.Join join ->
           canStream(join.left())
               && (isShort(join.right())
-                  || (Rels.isLateral(join) && join.right() instanceof Rel.Generate));
+                  || (Rels.isLateral(join) ? join.right() instanceof Rel.Generate : canStream(join.right())));
       case Rel.Unary unary when Rels.keepsOrder(unary) || unary instanceof Rel.Window ->
           canStream(unary.input());
       default -> false;
@@ -104,15 +150,19 @@ public final class ListedRows {
       case Rel.Join join
           when before == 1 && (Rels.hasAtMostOneRow(join.left()) || Rels.isLateral(join)) ->
           1;
-      case Rel.Join join ->
-          before
-              * (startsWithList(join.right())
-                  ? length(join.right())
-                  : Math.min(length(join.right()), TABLE_PARTNERS));
+      case Rel.Join join -> before * partners(join);
+ case Rel.SetOperation _ -> Rels.inputs(rel).stream().skip(1).mapToDouble(ListedRows::ties).reduce(before, Math::max);
       case Rel.Generate generate when before > 1 ->
           before * length(Rels.withInput(generate, Rel.ONE_ROW));
       default -> before;
     };
+  }
+
+  private static double partners(Rel.Join join) {
+    Rel held = join.right();
+    if (!startsWithList(held) || !(isShort(held) || join.condition().equals(Logic.TRUE))) {
+ return Math.min(length(held), TABLE_PARTNERS); }
+ return isShort(held) ? length(held) : ties(held) * Math.clamp(longestSeries(held), HELD_RECURSION_ROWS, MOST_SORTED_ROWS);
   }
 
   private static boolean isSeries(Rel.Generator generator) {

@@ -81,7 +81,10 @@ public final class SpellOutOrder {
 
   private final Set<Rel> belowLimit = Sets.newIdentityHashSet();
 
-  private SpellOutOrder(Function<Rel, Optional<RowOrigins.Traced>> origins) {
+  private final boolean keepsPlan;
+
+ private SpellOutOrder(Function<Rel, Optional<RowOrigins.Traced>> origins, boolean keepsPlan) {
+ this.keepsPlan = keepsPlan;
     this.origins = origins;
   }
 
@@ -90,10 +93,11 @@ public final class SpellOutOrder {
    *
    * @param repeatable whether rows that have no order are kept apart by their origins, and not as
    *     they come
-   */
-  public static Rel apply(Rel rel, boolean repeatable) {
+   * @param keepsPlan whether paid answers are found only by the plan that 0.4.0 made
+ */
+ public static Rel apply(Rel rel, boolean repeatable, boolean keepsPlan) {
     RowOrigins origins = RowOrigins.acrossReaders();
-    var order = new SpellOutOrder(repeatable ? origins::of : _ -> Optional.empty());
+    var order = new SpellOutOrder(repeatable ? origins::of : _ -> Optional.empty(), keepsPlan);
     UnaryOperator<Rel> rule = order::rewrite;
     return order.withSharedOrders(repeatable ? origins.throughSharedQueries(rel) : rel, rule, rule);
   }
@@ -103,7 +107,7 @@ public final class SpellOutOrder {
     if (!ListedRows.areSorted(rel)) {
       return Optional.empty();
     }
-    var order = new SpellOutOrder(RowOrigins.acrossRuns()::of);
+    var order = new SpellOutOrder(RowOrigins.acrossRuns()::of, false);
     Ordered rows = order.withSharedOrders(rel, shared -> shared, order::ordered);
     return rows.keys.isEmpty() ? Optional.empty() : Optional.of(new Rel.Sort(rows.rel, rows.keys));
   }
@@ -211,13 +215,13 @@ public final class SpellOutOrder {
                 .toList());
       }
       case Rel.Window window when window.orderBy().isEmpty() -> ofWindow(window);
-      case Rel.Limit limit when !Rels.free(limit).isEmpty() || ListedRows.needSorting(limit) -> {
-        belowLimit.addAll(Rels.nodes(limit));
-        yield Rels.withInput(limit, ordered(limit.input()).sorted());
-      }
-      default -> node;
-    };
-  }
+      case Rel.Limit limit when !Rels.free(limit).isEmpty() -> ofLimit(limit);
+ case Rel.Limit limit when keepsPlan && ListedRows.hasLongListInSecondPlace(limit.input()) -> node;
+ case Rel.Limit _ when ListedRows.withLongListsFirst(node) instanceof Rel.Limit limit && ListedRows.needSorting(limit) -> ofLimit(limit);
+ default -> node; }; }
+
+ private Rel ofLimit(Rel.Limit limit) {
+ belowLimit.addAll(Rels.nodes(limit)); return Rels.withInput(limit, ordered(limit.input()).sorted()); }
 
   private static boolean takesInputOrder(Rel.AggregateValue call) {
     return call.orderBy().isEmpty()

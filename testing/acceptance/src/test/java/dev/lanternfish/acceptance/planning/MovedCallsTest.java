@@ -420,8 +420,15 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("Z3580")
-  void aJobsLimitStopsRandomAnswersThatAJoinHolds() throws Exception {
+  @KnownBug("Z3580") void aViewsLimitStopsRandomAnswersThatAJoinHolds() throws Exception {
+    sql.run(
+        "CREATE MATERIALIZED VIEW drawn_view AS SELECT id FROM many WHERE id IN (SELECT id FROM notes WHERE ai_filter(body, 'Is it?', model => 'warm')) ORDER BY body LIMIT 10");
+
+    assertThat(calls()).isLessThanOrEqualTo(LIMIT_BOUND);
+ }
+
+ @Test
+ void aJobsLimitStopsRandomAnswersThatAJoinHolds() throws Exception {
     sql.run(
         "SUBMIT JOB drawn AS CREATE TABLE drawn AS SELECT id FROM many WHERE id IN (SELECT id FROM notes WHERE ai_filter(body, 'Is it?', model => 'warm')) ORDER BY body LIMIT 10");
     sql.run("WAIT FOR JOB drawn");
