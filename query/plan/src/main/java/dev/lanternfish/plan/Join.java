@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * are equal and the residual is true. With no keys, every pair is tried.
  *
  * @param residual over the left columns followed by the right ones, whatever the kind
- * @param enough if not 0, an inner join may leave out the pairs of a left row after so many
+ * @param enough a left column of bigints. An inner join may leave out a row's pairs after so many
  */
 public record Join(
     JoinKind kind,
@@ -20,11 +20,11 @@ public record Join(
     PlanNode right,
     List<Key> keys,
     @Nullable Expr residual,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long enough)
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Integer enough)
     implements PlanNode {
   public Join(
       JoinKind kind, PlanNode left, PlanNode right, List<Key> keys, @Nullable Expr residual) {
-    this(kind, left, right, keys, residual, 0);
+    this(kind, left, right, keys, residual, null);
   }
 
   /** Two columns whose values hash and compare alike, each counted within its own side. */

@@ -12,7 +12,14 @@ import java.util.stream.Stream;
  */
 @JsonTypeInfo(use = JsonTypeInfo.Id.MINIMAL_CLASS)
 public sealed interface PlanNode
-    permits Concatenation, Join, Recursion, RemoteSource, RoundSource, Scan, ValueRows, PlanNode.Unary {
+    permits Concatenation,
+        Join,
+        Recursion,
+        RemoteSource,
+        RoundSource,
+        Scan,
+        ValueRows,
+        PlanNode.Unary {
   /** A node with one input. */
   sealed interface Unary extends PlanNode
       permits Aggregate,

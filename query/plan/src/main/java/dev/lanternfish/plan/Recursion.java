@@ -1,5 +1,6 @@
 package dev.lanternfish.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableList;
 import dev.lanternfish.core.type.SqlType;
 import java.util.List;
@@ -11,9 +12,15 @@ import java.util.List;
  * @param invariants what the step reads that is the same in every round, and so is computed once
  * @param parts computed anew in each round, each from the earlier ones. The last is the step.
  * @param distinct whether a row that has been seen before is dropped
+ * @param eachRow whether the step instead runs once for each of the start's rows, with that row as
+ *     its last round. Only the step's rows are then put out.
  */
 public record Recursion(
-    PlanNode start, List<PlanNode> invariants, List<PlanNode> parts, boolean distinct)
+    PlanNode start,
+    List<PlanNode> invariants,
+    List<PlanNode> parts,
+    boolean distinct,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean eachRow)
     implements PlanNode {
   @Override
   public List<SqlType> types() {

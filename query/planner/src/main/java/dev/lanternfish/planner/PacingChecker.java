@@ -1,8 +1,8 @@
 package dev.lanternfish.planner;
 
-import dev.lanternfish.plan.Concatenation;
 import static com.google.common.base.Verify.verify;
 
+import dev.lanternfish.plan.Concatenation;
 import dev.lanternfish.plan.Cutoff;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.GroupingSets;

@@ -78,14 +78,16 @@ import java.util.function.BiFunction;
  * @param demand what the client wants of the result
  * @param smallRows the most rows that are not worth sharing out among the workers
  * @param candidatesFirst whether LIMITs take the form of {@link CandidatesFirst}
- * @param keepsPlan whether random answers that a job or a view has paid for are found only by the plan that 0.4.0 made
+ * @param keepsPlan whether random answers that a job or a view has paid for are found only by the
+ *     plan that 0.4.0 made
  */
 record Pipeline(
     StatementContext context,
     Estimator estimator,
     Demand demand,
     long smallRows,
-    boolean candidatesFirst, boolean keepsPlan) {
+    boolean candidatesFirst,
+    boolean keepsPlan) {
   private static final Pass PRUNE = withOutputs("NarrowShared.columns", NarrowShared::columns);
   private static final Pass PUSH_DOWN_FILTERS = each("PushDownFilters", PushDownFilters::apply);
 
@@ -205,7 +207,7 @@ record Pipeline(
         PUSH_DOWN_FILTERS,
         withOutputs("NarrowShared.rowsAndColumns", NarrowShared::rowsAndColumns),
         each("SplitRowMembership", new SplitRowMembership(estimator, smallRows)::apply),
-        each("CompareWithExtremes", new CompareWithExtremes(estimator)::apply),
+        each("CompareWithExtremes", new CompareWithExtremes(estimator, keepsPlan)::apply),
         each("SplitDistinctAggregates", new SplitDistinctAggregates(estimator, smallRows)::apply),
         each("UnmatchedToAnti", UnmatchedToAnti::apply),
         each("RaiseCostlyExists", RaiseCostlyExists::apply),
@@ -244,7 +246,7 @@ record Pipeline(
 
   private List<Pass> pace() {
     return List.of(
-        withDemand("PaceCalls", new PaceCalls(estimator)::apply),
+        withDemand("PaceCalls", new PaceCalls(estimator, keepsPlan)::apply),
         whole("MarkCopiedCalls", MarkCopiedCalls::apply));
   }
 

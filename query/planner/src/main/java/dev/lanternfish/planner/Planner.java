@@ -1,6 +1,5 @@
 package dev.lanternfish.planner;
 
-import dev.lanternfish.planner.algebra.Terms;
 import com.google.common.base.Suppliers;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.statement.StatementContext;
@@ -16,6 +15,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.calls.Demand;
 import dev.lanternfish.planner.calls.StoppedByLimits;
 import dev.lanternfish.planner.cost.BlindStatistics;
@@ -69,7 +69,7 @@ public final class Planner {
 
   private final Environment environment;
   private final long smallRows;
- private final boolean earlierJob;
+  private final boolean earlierJob;
 
   public Planner(Environment environment) {
     this(environment, SMALL_TABLE_ROWS, false);
@@ -77,7 +77,8 @@ public final class Planner {
 
   private Planner(Environment environment, long smallRows, boolean earlierJob) {
     this.environment = environment;
-    this.smallRows = smallRows; this.earlierJob = earlierJob;
+    this.smallRows = smallRows;
+    this.earlierJob = earlierJob;
   }
 
   public Estimator estimator() {
@@ -86,10 +87,13 @@ public final class Planner {
 
   /** Takes the most rows that are not worth sharing out among the workers. */
   public Planner withSmallTables(long rows) {
-    return new Planner(environment, rows, earlierJob); }
+    return new Planner(environment, rows, earlierJob);
+  }
 
- /** Takes whether it plans a job that an earlier release may have started. */
- public Planner forEarlierJob(boolean earlier) { return new Planner(environment, smallRows, earlier); }
+  /** Takes whether it plans a job that an earlier release may have started. */
+  public Planner forEarlierJob(boolean earlier) {
+    return new Planner(environment, smallRows, earlier);
+  }
 
   /**
    * Plans a query, or the writing of its rows.
@@ -104,7 +108,15 @@ public final class Planner {
     Function<StatisticsSource, PlannedQuery> planWith =
         statistics ->
             planForLimits(
-                named, target, new Pipeline(context, new Estimator(statistics), demand, smallRows, false, keepsPlan(named)));
+                named,
+                target,
+                new Pipeline(
+                    context,
+                    new Estimator(statistics),
+                    demand,
+                    smallRows,
+                    false,
+                    keepsPlan(named)));
     return SecretViews.areIn(named)
         ? planWith
             .apply(new BlindStatistics(environment))
@@ -113,14 +125,25 @@ public final class Planner {
   }
 
   /** See {@link Pipeline#keepsPlan}. */
- private boolean keepsPlan(Query query) {
-   return SharedQueries.relations(query.rel()).stream()
-     .flatMap(rel -> Rels.allNodes(rel).stream())
-     .flatMap(node -> Stream.concat(Rels.terms(node).stream(), Rels.subqueries(node).stream().map(Term.Subquery::value)))
-     .anyMatch(term -> Terms.anyPart(term, part -> part instanceof Term.ModelAnswer call && !call.model().reuseAnswers() && (earlierJob || call.model().common() != null)));
- }
+  private boolean keepsPlan(Query query) {
+    return SharedQueries.relations(query.rel()).stream()
+        .flatMap(rel -> Rels.allNodes(rel).stream())
+        .flatMap(
+            node ->
+                Stream.concat(
+                    Rels.terms(node).stream(),
+                    Rels.subqueries(node).stream().map(Term.Subquery::value)))
+        .anyMatch(
+            term ->
+                Terms.anyPart(
+                    term,
+                    part ->
+                        part instanceof Term.ModelAnswer call
+                            && !call.model().reuseAnswers()
+                            && (earlierJob || call.model().common() != null)));
+  }
 
- /** Takes the form that lets the query's LIMITs stop more calls. */
+  /** Takes the form that lets the query's LIMITs stop more calls. */
   private PlannedQuery planForLimits(
       Query named, @Nullable WriteTarget target, Pipeline streaming) {
     List<Query> streamed = streaming.finish(List.of(named));

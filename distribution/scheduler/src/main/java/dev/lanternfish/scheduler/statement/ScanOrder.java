@@ -1,8 +1,8 @@
 package dev.lanternfish.scheduler.statement;
 
-import dev.lanternfish.plan.Concatenation;
 import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
+import dev.lanternfish.plan.Concatenation;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.PlanNode;
@@ -66,6 +66,7 @@ final class ScanOrder {
   private static Stream<PlanNode> leaves(PlanNode node) {
     return node.inputs().isEmpty() || node instanceof Recursion
         ? Stream.of(node)
-        : (node instanceof Concatenation ? node.inputs() : node.inputs().reversed()).stream().flatMap(ScanOrder::leaves);
+        : (node instanceof Concatenation ? node.inputs() : node.inputs().reversed())
+            .stream().flatMap(ScanOrder::leaves);
   }
 }

@@ -1,12 +1,12 @@
 package dev.lanternfish.exec.pipeline;
 
-import dev.lanternfish.exec.exchange.ConcatenatedSource;
 import com.google.common.base.Suppliers;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.TaskContext;
 import dev.lanternfish.exec.driver.DriverGroup;
 import dev.lanternfish.exec.driver.Pipeline;
+import dev.lanternfish.exec.exchange.ConcatenatedSource;
 import dev.lanternfish.exec.exchange.ExchangeSink;
 import dev.lanternfish.exec.exchange.ExchangeSource;
 import dev.lanternfish.exec.exchange.HashSink;
@@ -98,7 +98,10 @@ public final class FragmentPlanner implements TaskPlanner {
       queues.add(queue);
     }
     return new Pipeline(1)
-        .then(_ -> new ConcatenatedSource(queues.stream().map(queue -> queue.get().getFirst()).toList()));
+        .then(
+            _ ->
+                new ConcatenatedSource(
+                    queues.stream().map(queue -> queue.get().getFirst()).toList()));
   }
 
   @Override

@@ -1,6 +1,5 @@
 package dev.lanternfish.exec.stream;
 
-import dev.lanternfish.plan.Concatenation;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.statement.StatementContext;
@@ -10,6 +9,7 @@ import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.expr.ConstantFolder;
+import dev.lanternfish.plan.Concatenation;
 import dev.lanternfish.plan.Cutoff;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Generate;
@@ -60,8 +60,9 @@ public final class StreamingOperators implements OperatorPlanner {
               planner
                   .plan(sets.input())
                   .then(_ -> new StreamingOperator(new GroupingSetPages(sets)));
-          case Concatenation all -> planner.concatenate(all.inputs().stream().map(planner::plan).toList());
- case ValueRows values -> new Pipeline(1).then(_ -> source(values, statement));
+          case Concatenation all ->
+              planner.concatenate(all.inputs().stream().map(planner::plan).toList());
+          case ValueRows values -> new Pipeline(1).then(_ -> source(values, statement));
           default -> null;
         });
   }

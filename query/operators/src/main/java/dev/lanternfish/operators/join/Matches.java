@@ -4,6 +4,7 @@ import com.google.common.collect.AbstractIterator;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.page.RowSizes;
 import dev.lanternfish.expr.eval.Node;
 import dev.lanternfish.expr.eval.Rows;
@@ -36,8 +37,8 @@ final class Matches extends AbstractIterator<Page> {
   private final byte[] outcomes;
   private final int[] candidates;
 
-  /** How many matches each left row has, if a few are enough. */
-  private final int @Nullable [] found;
+  /** How many more matches each left row wants, if a few are enough. */
+  private final long @Nullable [] lacking;
 
   private final int pairsPerPage;
   private final @Nullable PairSource near;
@@ -64,7 +65,7 @@ final class Matches extends AbstractIterator<Page> {
     this.left = left;
     this.outcomes = outcomes;
     this.candidates = table.firstMatches(left);
-    this.found = spec.node().enough() > 0 ? new int[candidates.length] : null;
+    this.lacking = spec.node().enough() instanceof Integer column ? counts(left, column) : null;
     int matching = 0;
     for (int candidate : candidates) {
       matching += ~candidate >>> 31;
@@ -85,6 +86,17 @@ final class Matches extends AbstractIterator<Page> {
                 best,
                 (leftRows, rightRows, count) -> filter(residual, leftRows, rightRows, count))
             : null;
+  }
+
+  private static long[] counts(Page rows, int column) {
+    long[] counts = new long[rows.getPositionCount()];
+    Arrays.setAll(
+        counts,
+        row ->
+            Values.read(SqlType.BIGINT, rows.getBlock(column), row) instanceof Long count
+                ? Math.max(count, 1)
+                : Long.MAX_VALUE);
+    return counts;
   }
 
   private PairSource nearPairs(
@@ -113,7 +125,7 @@ final class Matches extends AbstractIterator<Page> {
             ? near.next(leftRows, rightRows)
             : oneEach
                 ? firstPairs(leftRows, rightRows)
-                : spec.putsOutPairs() && found == null
+                : spec.putsOutPairs() && lacking == null
                     ? allPairs(leftRows, rightRows)
                     : undecidedPairs(leftRows, rightRows);
     if (residual != null && count > 0) {
@@ -216,7 +228,7 @@ final class Matches extends AbstractIterator<Page> {
   }
 
   private boolean hasEnough(int leftRow) {
-    return found == null ? outcomes[leftRow] == FOUND : found[leftRow] >= spec.node().enough();
+    return lacking == null ? outcomes[leftRow] == FOUND : lacking[leftRow] <= 0;
   }
 
   private int filter(Node condition, int[] leftRows, int[] rightRows, int count) {
@@ -260,8 +272,8 @@ final class Matches extends AbstractIterator<Page> {
       }
       outcomes[leftRows[pair]] = FOUND;
     }
-    for (int pair = 0; found != null && pair < count; pair++) {
-      found[leftRows[pair]]++;
+    for (int pair = 0; lacking != null && pair < count; pair++) {
+      lacking[leftRows[pair]]--;
     }
     for (int pair = 0; spec.marksRight() && pair < count; pair++) {
       table.markMatched(rightRows[pair]);

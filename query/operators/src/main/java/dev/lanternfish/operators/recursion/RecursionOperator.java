@@ -78,10 +78,7 @@ final class RecursionOperator implements Operator {
         return keep(page);
       }
       if (!ended) {
-        blocked =
-            round.rows().isDrained()
-                ? round.done()
-                : CompletableFuture.anyOf(round.done(), round.rows().ready());
+        blocked = round.ready();
         return null;
       }
       round.done().join();

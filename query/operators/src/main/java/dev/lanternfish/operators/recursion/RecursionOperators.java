@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -63,11 +64,12 @@ public final class RecursionOperators implements OperatorPlanner {
                 context -> {
                   // Each round's own account takes over what was admitted for it.
                   context.memory().close();
-                  return new RecursionOperator(
-                      recursion,
-                      context.task(),
-                      invariants.stream().map(Supplier::get).toList(),
-                      last -> start(recursion, context.task(), roundBytes, last, invariants));
+                  List<HeldPages> held = invariants.stream().map(Supplier::get).toList();
+                  Function<HeldPages, Round> step =
+                      last -> start(recursion, context.task(), roundBytes, last, invariants);
+                  return recursion.eachRow()
+                      ? new EachRowOperator(context.task(), held, step)
+                      : new RecursionOperator(recursion, context.task(), held, step);
                 }));
   }
 

@@ -57,9 +57,19 @@ public sealed interface Rel {
    * @param round has no value. It is an outer variable of whatever in the step differs from round
    *     to round.
    */
-  record Recursive(
-      Query start, Query step, List<Variable> variables, Variable round, boolean distinct)
-      implements Rel {}
+  record Recursive(Query start, Query step, List<Variable> variables, Variable round, Repeat repeat)
+      implements Rel {
+    public boolean distinct() {
+      return repeat == Repeat.UNION;
+    }
+  }
+
+  enum Repeat {
+    UNION_ALL,
+    UNION,
+    /** As {@link dev.lanternfish.plan.Recursion#eachRow}. Only the planner uses it. */
+    EACH_ROW
+  }
 
   /** In the step of a {@link Recursive}, its columns at these positions in the round before. */
   record LastRound(Term round, List<Variable> variables, List<Integer> positions) implements Rel {}

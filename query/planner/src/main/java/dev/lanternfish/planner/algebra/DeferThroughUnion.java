@@ -87,7 +87,7 @@ public final class DeferThroughUnion {
             new Query(repositioned, next.outputs()),
             union.variables(),
             recursive.round(),
-            false));
+            recursive.repeat()));
   }
 
   private Deferred defer(Rel.SetOperation union, List<Deferred> branches) {

@@ -45,7 +45,7 @@ record NodeMapper(
               query(recursive.step()),
               all(recursive.variables(), definitions),
               definitions.apply(recursive.round()),
-              recursive.distinct());
+              recursive.repeat());
       case Rel.LastRound last ->
           new Rel.LastRound(
               terms.apply(last.round()), all(last.variables(), definitions), last.positions());

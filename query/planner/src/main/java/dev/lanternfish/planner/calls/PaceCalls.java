@@ -1,14 +1,17 @@
 package dev.lanternfish.planner.calls;
 
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.algebra.GatedCalls;
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.algebra.Trials;
 import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.rewrite.ListedRows;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -25,8 +28,10 @@ import java.util.Optional;
  *         Scan                     Sort by id
  *                                    Scan
  * </pre>
+ *
+ * @param keepsPlan whether paid answers are found only by the plan that 0.4.0 made
  */
-public record PaceCalls(Estimator estimator) {
+public record PaceCalls(Estimator estimator, boolean keepsPlan) {
   /**
    * A relation whose calls are paced.
    *
@@ -52,9 +57,36 @@ public record PaceCalls(Estimator estimator) {
         Demand demand = Demand.ALL.on(cutoff, cutoff.input(), estimator);
         yield pace(cutoff.input(), demand)
             .map(rows -> Rels.withInput(cutoff, belowLimits(rows.inWhole(demand.order()))))
-            .orElseGet(() -> belowLimits(cutoff.input()));
+            .orElseGet(
+                () ->
+                    endsAList(cutoff.input())
+                        ? Rels.mapInputs(cutoff, this::belowLimits)
+                        : belowLimits(cutoff.input()));
       }
       default -> Rels.mapInputs(rel, this::belowLimits);
+    };
+  }
+
+  /** Whether a list that may be endless reaches a computed count in the order of its numbers. */
+  private boolean endsAList(Rel rows) {
+    return switch (rows) {
+      case Rel.Compute compute -> endsAList(compute.input());
+      case Rel.Join join when join.kind() == JoinKind.INNER ->
+          ListedRows.hasNoEnd(join)
+              && join.condition().equals(Logic.TRUE)
+              && Rels.inputs(join).stream().anyMatch(Rels::hasAtMostOneRow)
+              && Rels.inputs(join).stream().anyMatch(this::endsAList);
+      case Rel.Join join ->
+          join.kind() != JoinKind.FULL
+              && join.kind().keepsEveryLeftRow()
+              && join.condition().equals(Logic.TRUE)
+              && endsAList(join.left());
+      case Rel.Window window ->
+          window.partitionBy().isEmpty()
+              && (keepsPlan
+                  ? ListedRows.hasNoEnd(window)
+                  : Rels.nodes(window).stream().anyMatch(ListedRows::mayBeEndless));
+      default -> false;
     };
   }
 

@@ -86,9 +86,7 @@ public final class CandidatesFirst {
     }
   }
 
-  /**
-   * Proxies, ranked pairs, samples and {@code ai_agg} have plans of their own.
-   */
+  /** Proxies, ranked pairs, samples and {@code ai_agg} have plans of their own. */
   private static boolean suits(Rel rel) {
     Set<Term> random = new HashSet<>();
     for (Rel node : SharedQueries.nodes(rel)) {
@@ -100,8 +98,7 @@ public final class CandidatesFirst {
             || call.agreement() != null
             || call.recall() != null
             // Two nodes that share a random answer would key it by different rows.
-            || (!call.model().reuseAnswers()
-                && !random.add(call))) {
+            || (!call.model().reuseAnswers() && !random.add(call))) {
           return false;
         }
       }
@@ -123,7 +120,7 @@ public final class CandidatesFirst {
     }
     if (StoppedByLimits.isLimitOrCount(rel)
         && Rels.free(rel).isEmpty()
-        && SharedQueries.nodes(rel).stream().noneMatch(CandidatesFirst::mayBeEndless)) {
+        && SharedQueries.nodes(rel).stream().noneMatch(ListedRows::mayBeEndless)) {
       int sitesBefore = sites.size();
       if (inTrials(rel, needed, lister).orElse(null) instanceof Rel tried) {
         return tried;
@@ -132,11 +129,6 @@ public final class CandidatesFirst {
     }
     Set<Variable> below = new HashSet<>(Sets.union(needed, Terms.variables(Rels.terms(rel))));
     return Rels.mapInputs(rel, input -> rewrite(input, below, lister));
-  }
-
-  private static boolean mayBeEndless(Rel node) {
-    return node instanceof Rel.Recursive
-        || (node instanceof Rel.Generate list && ListedRows.mayBeEndless(list));
   }
 
   /** The candidates are sorted by as many of the keys as take no answers. */

@@ -1,12 +1,12 @@
 package dev.lanternfish.planner.explain;
 
-import dev.lanternfish.plan.Concatenation;
 import static java.util.stream.Collectors.joining;
 
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.AggregateCall;
 import dev.lanternfish.plan.Ask;
+import dev.lanternfish.plan.Concatenation;
 import dev.lanternfish.plan.Cutoff;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.FirstMatch;
@@ -136,7 +136,8 @@ record NodeText(Annotations annotations, ZoneId zone) {
                               function.function() + "(" + in.list(function.arguments()) + ")")
                       .collect(joining(", ")));
       case Concatenation _ -> List.of("Union, one branch after another");
- case RowIds _ -> List.of("Number the rows");
+      case RowIds _ -> List.of("Number the rows");
+      case Recursion recursion when recursion.eachRow() -> List.of("For each row");
       case Recursion recursion ->
           List.of("Recursion" + (recursion.distinct() ? ", dropping rows seen before" : ""));
       case RoundSource source ->
@@ -207,7 +208,8 @@ record NodeText(Annotations annotations, ZoneId zone) {
     }
     return (join.keys().isEmpty() ? "NestedLoopJoin " : "HashJoin ")
         + join.kind().name().toLowerCase(Locale.ROOT).replace('_', ' ')
-        + clause(" on ", String.join(" AND ", conditions));
+        + clause(" on ", String.join(" AND ", conditions))
+        + (join.enough() == null ? "" : ", until each row has enough");
   }
 
   private static List<String> modelCall(ModelCall call, ExprText in) {

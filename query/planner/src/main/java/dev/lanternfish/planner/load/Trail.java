@@ -161,7 +161,7 @@ record Trail(Rel leaf, List<Link> links) {
             step,
             append(recursive.variables(), tags),
             recursive.round(),
-            recursive.distinct()),
+            recursive.repeat()),
         tags);
   }
 

@@ -1,8 +1,7 @@
 package dev.lanternfish.planner.physical;
 
-import dev.lanternfish.plan.logical.Ordering;
-import dev.lanternfish.plan.Concatenation;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.plan.Concatenation;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Fragment.Placement;
@@ -13,6 +12,7 @@ import dev.lanternfish.plan.Project;
 import dev.lanternfish.plan.RemoteSource;
 import dev.lanternfish.plan.SortKey;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import java.util.ArrayList;

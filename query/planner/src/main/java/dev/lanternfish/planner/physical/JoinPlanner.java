@@ -102,7 +102,9 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
   }
 
   /** An inner join with no key, which may stop at so many pairs of each left row. */
-  Flow firstPartners(Rel.Join join, Flow left, Flow right, long count) {
+  Flow firstPartners(Rel.Join join, Flow searching, Flow right, Term count) {
+    Assignment enough = Assignment.of("enough", count);
+    Flow left = flows.compute(searching, Set.copyOf(searching.columns()), List.of(enough));
     Sides sides =
         meet(
             JoinKind.INNER,
@@ -118,7 +120,7 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
             sides.build.flow.node(),
             List.of(),
             Terms.toExpr(join.condition(), both),
-            count),
+            probe.column(enough.variable())),
         both,
         probe.placement(),
         probe.hashedOn());

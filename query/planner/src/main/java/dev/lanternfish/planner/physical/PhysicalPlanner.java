@@ -42,6 +42,7 @@ import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -121,12 +122,12 @@ public final class PhysicalPlanner {
       return step.read(List.of(step.addInvariant(invariant)), invariant.columns());
     }
     Set<Variable> below = new HashSet<>(Sets.union(needed, Terms.variables(Rels.terms(rel))));
-    FirstPartners.below(rel, estimator).ifPresent(first -> searches.put(first.replaced(), first));
+    FirstPartners.below(rel, estimator).forEach(first -> searches.put(first.replaced(), first));
     Flow flow =
         switch (rel) {
           case Rel _
-              when searches.remove(rel) instanceof FirstPartners(_, Rel.Join join, long count) -> {
-            below.addAll(Terms.variables(join.condition()));
+              when searches.remove(rel) instanceof FirstPartners(_, Rel.Join join, Term count) -> {
+            below.addAll(Terms.variables(List.of(join.condition(), count)));
             yield joins.firstPartners(
                 join, plan(join.left(), below, false), plan(join.right(), below, false), count);
           }
@@ -138,7 +139,7 @@ public final class PhysicalPlanner {
           case Rel.Limit limit
               when limit.input() instanceof Rel.Sort sort
                   && sort.presorted() == 0
-                  && StreamedLists.inPlaceOf(sort, estimator).isEmpty() ->
+                  && inPlaceOf(sort).isEmpty() ->
               limit(
                   sort(
                       sort,
@@ -155,17 +156,33 @@ public final class PhysicalPlanner {
                   && !limit.passesDemand()
                   && StoppedCalls.of(limit).orElse(null) instanceof StoppedCalls calls ->
               limit(inPieces(calls, below, limit.rowsRead()), limit);
+          case Rel.Join written
+              when rounds != null
+                  && rounds.eachRow
+                  && StreamedLists.ledByEndlessSide(written).orElse(null)
+                      instanceof Rel.Join join ->
+              joins.inOrder(
+                  join, plan(join.left(), below, false), plan(join.right(), below, false), needed);
+          case Rel.Cutoff cutoff ->
+              over(
+                  plan(
+                      StreamedLists.numberedAsTheyCome(cutoff.input(), this::inPlaceOf),
+                      below,
+                      false),
+                  cutoff,
+                  needed,
+                  readInPart);
           case Rel.Join join ->
               joins.join(
                   join, plan(join.left(), below, false), plan(join.right(), below, false), needed);
-          case Rel.Sort sort
-              when StreamedLists.inPlaceOf(sort, estimator).orElse(null) instanceof Rel rows ->
+          case Rel.Sort sort when inPlaceOf(sort).orElse(null) instanceof Rel rows ->
               plan(rows, needed, false).withOrder(true);
           case Rel.Sort sort when sort.presorted() > 0 && sort.input() instanceof Rel.Join join ->
               sortJoined(sort, join, below);
-          case Rel.Sort sort when sort.presorted() > 0 && sort.input() instanceof Rel.SetOperation union ->
-   flows.concatenate(branches(union), sort.orderBy());
- case Rel.Unary _ when GatedCalls.of(rel).orElse(null) instanceof GatedCalls gated ->
+          case Rel.Sort sort
+              when sort.presorted() > 0 && sort.input() instanceof Rel.SetOperation union ->
+              flows.concatenate(branches(union), sort.orderBy());
+          case Rel.Unary _ when GatedCalls.of(rel).orElse(null) instanceof GatedCalls gated ->
               gated(gated, needed);
           case Rel.OfTrials node -> trials.plan(node, needed);
           case Rel.SetOperation union -> union(union);
@@ -186,6 +203,12 @@ public final class PhysicalPlanner {
       annotations.estimate(narrowed.node(), estimator.of(rel).rows());
     }
     return narrowed;
+  }
+
+  private Optional<Rel> inPlaceOf(Rel.Sort sort) {
+    return rounds == null || rounds.eachRow
+        ? StreamedLists.inPlaceOf(sort, estimator)
+        : Optional.empty();
   }
 
   private Flow over(Flow input, Rel.Unary node, Set<Variable> needed, boolean readInPart) {
@@ -418,7 +441,7 @@ public final class PhysicalPlanner {
 
   private Flow recursion(Rel.Recursive recursive) {
     Flow start = branch(recursive.start(), recursive.variables());
-    Rounds step = new Rounds(recursive.round(), recursive.variables(), rounds, flows);
+    Rounds step = new Rounds(recursive, rounds, flows);
     return step.finish(
         start,
         within(step, () -> branch(recursive.step(), recursive.variables())),
@@ -448,10 +471,11 @@ public final class PhysicalPlanner {
   }
 
   private List<Flow> branches(Rel.SetOperation union) {
- return union.branches().stream().map(branch -> branch(branch, union.variables())).toList();
- }
+    return union.branches().stream().map(branch -> branch(branch, union.variables())).toList();
+  }
 
- private Flow union(Rel.SetOperation union) { List<Flow> branches = branches(union);
+  private Flow union(Rel.SetOperation union) {
+    List<Flow> branches = branches(union);
     if (rounds instanceof Rounds step) {
       return step.read(branches.stream().map(step::addPart).toList(), union.variables());
     }

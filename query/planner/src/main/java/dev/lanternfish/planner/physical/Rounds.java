@@ -5,6 +5,7 @@ import dev.lanternfish.plan.Partitioning;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Recursion;
 import dev.lanternfish.plan.RoundSource;
+import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Rounds {
   final Variable round;
   final List<Variable> columns;
+  final boolean eachRow;
 
   /** That of an enclosing recursion. */
   final @Nullable Rounds outer;
@@ -25,9 +27,10 @@ final class Rounds {
   private final List<PlanNode> parts = new ArrayList<>();
   private final FlowBuilder flows;
 
-  Rounds(Variable round, List<Variable> columns, @Nullable Rounds outer, FlowBuilder flows) {
-    this.round = round;
-    this.columns = columns;
+  Rounds(Rel.Recursive recursive, @Nullable Rounds outer, FlowBuilder flows) {
+    this.round = recursive.round();
+    this.columns = recursive.variables();
+    this.eachRow = recursive.repeat() == Rel.Repeat.EACH_ROW;
     this.outer = outer;
     this.flows = flows;
   }
@@ -63,7 +66,8 @@ final class Rounds {
             fetch.apply(start).node(),
             invariants.stream().map(fetch).map(Flow::node).toList(),
             List.copyOf(parts),
-            distinct);
+            distinct,
+            eachRow);
     return flows.start(node, start.columns(), placement, List.of()).withOrder(true);
   }
 }

@@ -1,22 +1,24 @@
 package dev.lanternfish.planner.physical;
 
-import dev.lanternfish.planner.rewrite.DropConstantKeys;
-import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.plan.logical.Query;
-import java.util.ArrayList;
 import com.google.common.collect.Iterables;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Ordering;
+import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.RowNumbers;
+import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.planner.rewrite.DropConstantKeys;
 import dev.lanternfish.planner.rewrite.ListedRows;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,16 +60,45 @@ final class StreamedLists {
 
   /** The sort's rows, which one driver then gives in its order. Empty if it has to stay. */
   static Optional<Rel> inPlaceOf(Rel.Sort written, Estimator estimator) {
- if (written.presorted() > 0 || !(DropConstantKeys.of(written) instanceof Rel.Sort sort) || sort.presorted() > 0) { return Optional.empty(); }
+    if (written.presorted() > 0
+        || !(DropConstantKeys.of(written) instanceof Rel.Sort sort)
+        || sort.presorted() > 0) {
+      return Optional.empty();
+    }
     return new StreamedLists(sort.orderBy(), estimator)
         .streamed(sort.input())
-        .filter(rows -> rows.keys > 0 && Rels.free(sort).isEmpty())
+        .filter(rows -> rows.keys > 0)
         .filter(rows -> rows.mayBeLong || estimator.of(sort).rows() > ListedRows.MOST_SORTED_ROWS)
         .map(
             rows ->
                 rows.keys == sort.orderBy().size()
                     ? rows.rel
                     : new Rel.Sort(rows.rel, sort.orderBy(), rows.keys));
+  }
+
+  /** The same for the window that numbers the rows of a computed LIMIT. */
+  static Rel numberedAsTheyCome(Rel rel, Function<Rel.Sort, Optional<Rel>> inPlaceOf) {
+    return switch (rel) {
+      case Rel.Compute compute ->
+          Rels.withInput(rel, numberedAsTheyCome(compute.input(), inPlaceOf));
+      case Rel.Join join ->
+          Rels.rejoin(join, numberedAsTheyCome(join.left(), inPlaceOf), join.right());
+      case Rel.Window window when window.partitionBy().isEmpty() && RowNumbers.areAllOf(window) ->
+          inPlaceOf
+              .apply(new Rel.Sort(window.input(), window.orderBy()))
+              .<Rel>map(rows -> new Rel.Window(rows, List.of(), List.of(), window.calls()))
+              .orElse(rel);
+      default -> rel;
+    };
+  }
+
+  /** A side that has no end cannot be held. */
+  static Optional<Rel.Join> ledByEndlessSide(Rel.Join join) {
+    return Optional.of(
+            join.kind() == JoinKind.INNER && !ListedRows.hasNoEnd(join.left())
+                ? Rels.rejoin(join, join.right(), join.left())
+                : join)
+        .filter(led -> led.kind() != JoinKind.FULL && ListedRows.hasNoEnd(led.left()));
   }
 
   private Optional<Streamed> streamed(Rel rel) {
@@ -82,10 +113,15 @@ final class StreamedLists {
       case Rel.Numbered(Rel rows, Variable id) when isKey(0, id) ->
           Optional.of(new Streamed(rel, 1, true, true)).filter(_ -> isRecursion(rows));
       case Rel.Numbered(Rel input, Variable id) ->
-  streamed(input).filter(rows -> isKey(rows.keys, id))
-   .map(rows -> new Streamed(Rels.withInput(rel, rows.rel), rows.keys + 1, true, rows.mayBeLong));
- case Rel.SetOperation union when risesByFirstKey(union) -> Optional.of(inTurn(union));
- case Rel.Generate generate -> streamed(generate.input()).map(rows -> generated(generate, rows));
+          streamed(input)
+              .filter(rows -> isKey(rows.keys, id))
+              .map(
+                  rows ->
+                      new Streamed(
+                          Rels.withInput(rel, rows.rel), rows.keys + 1, true, rows.mayBeLong));
+      case Rel.SetOperation union when risesByFirstKey(union) -> Optional.of(inTurn(union));
+      case Rel.Generate generate ->
+          streamed(generate.input()).map(rows -> generated(generate, rows));
       case Rel.Join join when join.kind() == JoinKind.INNER ->
           joined(join).or(() -> joined(Rels.rejoin(join, join.right(), join.left())));
       case Rel.Join join when join.kind() != JoinKind.FULL -> joined(join);
@@ -101,15 +137,26 @@ final class StreamedLists {
 
   /** Each branch gets a sort of its own, which may be left out in its turn. */
   private Streamed inTurn(Rel.SetOperation union) {
-    List<Ordering> keys = order.stream().takeWhile(key -> key.value() instanceof Variable column && union.variables().contains(column)).toList();
+    List<Ordering> keys =
+        order.stream()
+            .takeWhile(
+                key -> key.value() instanceof Variable column && union.variables().contains(column))
+            .toList();
     List<Query> branches = new ArrayList<>();
     for (Query branch : union.branches()) {
-      List<Ordering> own = keys.stream().map(key -> key.withValue(Terms.substitute(key.value(), union.columnsOf(branch)))).toList();
-      branches.add(new Query(DropConstantKeys.of(new Rel.Sort(branch.rel(), own)), branch.outputs()));
+      List<Ordering> own =
+          keys.stream()
+              .map(key -> key.withValue(Terms.substitute(key.value(), union.columnsOf(branch))))
+              .toList();
+      branches.add(
+          new Query(DropConstantKeys.of(new Rel.Sort(branch.rel(), own)), branch.outputs()));
     }
     return new Streamed(
-        new Rel.Sort(new Rel.SetOperation(union.kind(), branches, union.variables()), keys, keys.size()),
-        keys.size(), false, true);
+        new Rel.Sort(
+            new Rel.SetOperation(union.kind(), branches, union.variables()), keys, keys.size()),
+        keys.size(),
+        false,
+        true);
   }
 
   private Streamed generated(Rel.Generate generate, Streamed rows) {
@@ -170,30 +217,34 @@ final class StreamedLists {
   private boolean risesByFirstKey(Rel.Rows rows) {
     int column = Iterables.indexOf(rows.variables(), variable -> isKey(0, variable));
     return column >= 0 && rise(rows.rows().stream().map(row -> row.get(column)).toList());
- }
+  }
 
   /** A union of tables is sorted sooner on all workers. */
   private boolean risesByFirstKey(Rel.SetOperation union) {
     int column = Iterables.indexOf(union.variables(), variable -> isKey(0, variable));
     return column >= 0
-        && Rels.nodes(union).stream().anyMatch(StreamedLists::mayBeEndless)
-        && rise(union.branches().stream().map(branch -> definition(branch.outputs().get(column), branch.rel())).toList());
-  }
-
-  private static boolean mayBeEndless(Rel node) {
-    return node instanceof Rel.Recursive || (node instanceof Rel.Generate series && ListedRows.mayBeEndless(series));
+        && Rels.nodes(union).stream().anyMatch(ListedRows::mayBeEndless)
+        && rise(
+            union.branches().stream()
+                .map(branch -> definition(branch.outputs().get(column), branch.rel()))
+                .toList());
   }
 
   private static Term definition(Term value, Rel rows) {
     return switch (rows) {
-      case Rel.Compute compute -> definition(Terms.substitute(value, Terms.definitions(compute.assignments())), compute.input());
-      case Rel.Unary node when Rels.keepsOrder(node) || node instanceof Rel.Sort -> definition(value, node.input());
+      case Rel.Compute compute ->
+          definition(
+              Terms.substitute(value, Terms.definitions(compute.assignments())), compute.input());
+      case Rel.Unary node when Rels.keepsOrder(node) || node instanceof Rel.Sort ->
+          definition(value, node.input());
       default -> value;
     };
   }
 
- private static boolean rise(List<Term> values) {
- long last = Long.MIN_VALUE; for (Term value : values) { if (!(value instanceof Term.Literal(_, Long position)) || position <= last) {
+  private static boolean rise(List<Term> values) {
+    long last = Long.MIN_VALUE;
+    for (Term value : values) {
+      if (!(value instanceof Term.Literal(_, Long position)) || position <= last) {
         return false;
       }
       last = position;

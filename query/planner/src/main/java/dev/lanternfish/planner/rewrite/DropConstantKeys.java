@@ -26,12 +26,13 @@ public final class DropConstantKeys {
   }
 
   /** The sort by its other keys, or its input if it has none. */
- public static Rel of(Rel.Sort sort) {
- List<Ordering> keys = sort.orderBy().stream().filter(key -> !isConstant(key.value(), sort.input())).toList();
- return keys.isEmpty() ? sort.input() : new Rel.Sort(sort.input(), keys, sort.presorted());
- }
+  public static Rel of(Rel.Sort sort) {
+    List<Ordering> keys =
+        sort.orderBy().stream().filter(key -> !isConstant(key.value(), sort.input())).toList();
+    return keys.isEmpty() ? sort.input() : new Rel.Sort(sort.input(), keys, sort.presorted());
+  }
 
- private static Rel ofNode(Rel node) {
+  private static Rel ofNode(Rel node) {
     if (node instanceof Rel.Sort sort) {
       return of(sort);
     }

@@ -1,12 +1,12 @@
 package dev.lanternfish.planner.rewrite;
 
-import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.expr.value.Intervals;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
@@ -18,9 +18,10 @@ public final class ListedRows {
   /** A longer series may be meant as an endless one. */
   public static final double MOST_SORTED_ROWS = 10_000_000;
 
+  private static final double UNREACHED_ROWS = 100_000_000;
   private static final double SHORT_LIST_ROWS = 10;
   private static final double TABLE_PARTNERS = 2;
- private static final double HELD_RECURSION_ROWS = 1000;
+  private static final double HELD_RECURSION_ROWS = 1000;
 
   private ListedRows() {}
 
@@ -51,21 +52,28 @@ public final class ListedRows {
 
   /** Whether a LIMIT above a join takes the rows in the order of its left side. */
   static boolean followsLeftSide(Rel.Join join) {
-    return startsWithList(join.left()) && (join.kind() == JoinKind.LEFT || isList(join.right())); }
+    return startsWithList(join.left()) && (join.kind() == JoinKind.LEFT || isList(join.right()));
+  }
 
   /** Whether a list that may be long is in a union, or on the right of a join. */
- static boolean hasLongListInSecondPlace(Rel rel) {
- return !isShort(rel) && switch (rel) {
-  case Rel.SetOperation _ -> true;
-  case Rel.Join join -> hasLongListInSecondPlace(join.left()) || (startsWithList(join.right()) && !isShort(join.right()) && !Rels.isLateral(join));
-  case Rel.Unary node -> hasLongListInSecondPlace(node.input());
-  default -> false;
- };
- }
+  static boolean hasLongListInSecondPlace(Rel rel) {
+    return !isShort(rel)
+        && switch (rel) {
+          case Rel.SetOperation _ -> true;
+          case Rel.Join join ->
+              hasLongListInSecondPlace(join.left())
+                  || (startsWithList(join.right())
+                      && !isShort(join.right())
+                      && !Rels.isLateral(join));
+          case Rel.Unary node -> hasLongListInSecondPlace(node.input());
+          default -> false;
+        };
+  }
 
- /** Of two joined lists one is held, so one that may have no end must lead. */
+  /** Of two joined lists one is held, so one that may have no end must lead. */
   static Rel withLongListsFirst(Rel rel) {
-    Rel node = rel instanceof Rel.Recursive ? rel : Rels.mapInputs(rel, ListedRows::withLongListsFirst);
+    Rel node =
+        rel instanceof Rel.Recursive ? rel : Rels.mapInputs(rel, ListedRows::withLongListsFirst);
     return node instanceof Rel.Join join
             && join.kind() == JoinKind.INNER
             && !isShort(join.right())
@@ -98,8 +106,28 @@ public final class ListedRows {
     return isShort(rel) || canStream(rel);
   }
 
-  /** Whether it makes a series whose end may be out of reach. */
-  public static boolean mayBeEndless(Rel.Generate generate) {
+  /** Whether its rows come from a list that only a LIMIT above can end. */
+  public static boolean hasNoEnd(Rel rel) {
+    return switch (rel) {
+      case Rel.Recursive _ -> neverEnds(rel);
+      case Rel.Generate generate
+          when generate.functions().stream().anyMatch(ListedRows::isOutOfReach) ->
+          true;
+      case Rel.Limit limit when limit.count() != Limit.ALL -> false;
+      case Rel.Cutoff _, Rel.Aggregate _ -> false;
+      default -> Rels.inputs(rel).stream().anyMatch(ListedRows::hasNoEnd);
+    };
+  }
+
+  private static boolean isOutOfReach(Rel.Generator series) {
+    return length(series) > UNREACHED_ROWS && series.arguments().getLast() instanceof Term.Literal;
+  }
+
+  /** Whether it is a recursion, or makes a series whose end may be out of reach. */
+  public static boolean mayBeEndless(Rel node) {
+    if (!(node instanceof Rel.Generate generate)) {
+      return node instanceof Rel.Recursive;
+    }
     return generate.functions().stream()
         .filter(ListedRows::isSeries)
         .anyMatch(
@@ -130,12 +158,19 @@ public final class ListedRows {
     return switch (rel) {
       case Rel.Rows _, Rel.Recursive _ -> true;
       case Rel _ when Rels.hasAtMostOneRow(rel) -> true;
-      case Rel.Join join when join.kind() == JoinKind.LEFT && !(startsWithList(join.right()) && Rels.isLateral(join)) -> isList(join.left());
-  case Rel.SetOperation union -> union.kind() == Rel.SetKind.UNION_ALL && Rels.inputs(union).stream().allMatch(ListedRows::isList);
+      case Rel.Join join
+          when join.kind() == JoinKind.LEFT
+              && !(startsWithList(join.right()) && Rels.isLateral(join)) ->
+          isList(join.left());
+      case Rel.SetOperation union ->
+          union.kind() == Rel.SetKind.UNION_ALL
+              && Rels.inputs(union).stream().allMatch(ListedRows::isList);
       case Rel.Join join ->
           canStream(join.left())
               && (isShort(join.right())
-                  || (Rels.isLateral(join) ? join.right() instanceof Rel.Generate : canStream(join.right())));
+                  || (Rels.isLateral(join)
+                      ? join.right() instanceof Rel.Generate
+                      : canStream(join.right())));
       case Rel.Unary unary when Rels.keepsOrder(unary) || unary instanceof Rel.Window ->
           canStream(unary.input());
       default -> false;
@@ -151,7 +186,8 @@ public final class ListedRows {
           when before == 1 && (Rels.hasAtMostOneRow(join.left()) || Rels.isLateral(join)) ->
           1;
       case Rel.Join join -> before * partners(join);
- case Rel.SetOperation _ -> Rels.inputs(rel).stream().skip(1).mapToDouble(ListedRows::ties).reduce(before, Math::max);
+      case Rel.SetOperation _ ->
+          Rels.inputs(rel).stream().skip(1).mapToDouble(ListedRows::ties).reduce(before, Math::max);
       case Rel.Generate generate when before > 1 ->
           before * length(Rels.withInput(generate, Rel.ONE_ROW));
       default -> before;
@@ -161,8 +197,11 @@ public final class ListedRows {
   private static double partners(Rel.Join join) {
     Rel held = join.right();
     if (!startsWithList(held) || !(isShort(held) || join.condition().equals(Logic.TRUE))) {
- return Math.min(length(held), TABLE_PARTNERS); }
- return isShort(held) ? length(held) : ties(held) * Math.clamp(longestSeries(held), HELD_RECURSION_ROWS, MOST_SORTED_ROWS);
+      return Math.min(length(held), TABLE_PARTNERS);
+    }
+    return isShort(held)
+        ? length(held)
+        : ties(held) * Math.clamp(longestSeries(held), HELD_RECURSION_ROWS, MOST_SORTED_ROWS);
   }
 
   private static boolean isSeries(Rel.Generator generator) {

@@ -139,7 +139,7 @@ public final class PruneUnused {
         blank.apply(recursive.step()),
         recursive.variables(),
         recursive.round(),
-        false);
+        recursive.repeat());
   }
 
   private static Rel pruneSides(Rel.Join join, Set<Variable> needed) {

@@ -83,8 +83,8 @@ public final class SpellOutOrder {
 
   private final boolean keepsPlan;
 
- private SpellOutOrder(Function<Rel, Optional<RowOrigins.Traced>> origins, boolean keepsPlan) {
- this.keepsPlan = keepsPlan;
+  private SpellOutOrder(Function<Rel, Optional<RowOrigins.Traced>> origins, boolean keepsPlan) {
+    this.keepsPlan = keepsPlan;
     this.origins = origins;
   }
 
@@ -94,8 +94,8 @@ public final class SpellOutOrder {
    * @param repeatable whether rows that have no order are kept apart by their origins, and not as
    *     they come
    * @param keepsPlan whether paid answers are found only by the plan that 0.4.0 made
- */
- public static Rel apply(Rel rel, boolean repeatable, boolean keepsPlan) {
+   */
+  public static Rel apply(Rel rel, boolean repeatable, boolean keepsPlan) {
     RowOrigins origins = RowOrigins.acrossReaders();
     var order = new SpellOutOrder(repeatable ? origins::of : _ -> Optional.empty(), keepsPlan);
     UnaryOperator<Rel> rule = order::rewrite;
@@ -216,12 +216,20 @@ public final class SpellOutOrder {
       }
       case Rel.Window window when window.orderBy().isEmpty() -> ofWindow(window);
       case Rel.Limit limit when !Rels.free(limit).isEmpty() -> ofLimit(limit);
- case Rel.Limit limit when keepsPlan && ListedRows.hasLongListInSecondPlace(limit.input()) -> node;
- case Rel.Limit _ when ListedRows.withLongListsFirst(node) instanceof Rel.Limit limit && ListedRows.needSorting(limit) -> ofLimit(limit);
- default -> node; }; }
+      case Rel.Limit limit when keepsPlan && ListedRows.hasLongListInSecondPlace(limit.input()) ->
+          node;
+      case Rel.Limit _
+          when ListedRows.withLongListsFirst(node) instanceof Rel.Limit limit
+              && ListedRows.needSorting(limit) ->
+          ofLimit(limit);
+      default -> node;
+    };
+  }
 
- private Rel ofLimit(Rel.Limit limit) {
- belowLimit.addAll(Rels.nodes(limit)); return Rels.withInput(limit, ordered(limit.input()).sorted()); }
+  private Rel ofLimit(Rel.Limit limit) {
+    belowLimit.addAll(Rels.nodes(limit));
+    return Rels.withInput(limit, ordered(limit.input()).sorted());
+  }
 
   private static boolean takesInputOrder(Rel.AggregateValue call) {
     return call.orderBy().isEmpty()

@@ -6,6 +6,7 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
+import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -37,8 +38,10 @@ import org.jspecify.annotations.Nullable;
  *   right                               Aggregate least, greatest of y by k, y IS NULL
  *                                         right
  * </pre>
+ *
+ * @param keepsPlan whether paid answers are found only by the plan that 0.4.0 made
  */
-public record CompareWithExtremes(Estimator estimator) {
+public record CompareWithExtremes(Estimator estimator, boolean keepsPlan) {
   /** So many partners are compared sooner than they are grouped. */
   private static final double FEW_PARTNERS = 16;
 
@@ -124,7 +127,7 @@ public record CompareWithExtremes(Estimator estimator) {
       // The search for a lone extreme stops at the first row that passes.
       functions = compared.extremes();
       rows = rowsWithPartners(join);
-      if (rows == null || functions.size() > 1) {
+      if (rows == null || (functions.size() > 1 && (keepsPlan || !Sharing.canCopy(rows)))) {
         return join;
       }
     } else {
@@ -137,25 +140,34 @@ public record CompareWithExtremes(Estimator estimator) {
     }
     List<Rel.AggregateValue> extremes =
         functions.stream()
-            .map(
-                function ->
-                    new Rel.AggregateValue(
-                        new Variable(function, value.type()),
-                        function,
-                        List.of(value),
-                        false,
-                        null,
-                        List.of()))
+            .limit(searches ? 1 : 2)
+            .map(function -> extreme(function, value))
             .toList();
     extremes.forEach(
         extreme -> matches.add(replace(others.getFirst(), compared.value(), extreme.variable())));
     conjuncts.add(Logic.or(matches));
     Rel found = new Rel.Aggregate(rows, keys, extremes);
+    if (extremes.size() < functions.size()) {
+      Rel other = new Rel.Aggregate(rows, keys, List.of(extreme(functions.getLast(), value)));
+      found =
+          new Rel.SetOperation(
+              Rel.SetKind.UNION_ALL, List.of(copy(found), copy(other)), Rels.defined(found));
+    }
     if (keys.isEmpty() && !Terms.cannotFail(conjuncts.getLast())) {
       // Nothing is compared with an empty list.
       found = new Rel.Filter(found, Logic.not(Logic.isNull(extremes.getFirst().variable())));
     }
     return Rels.rejoin(join, join.left(), found, conjuncts);
+  }
+
+  private static Rel.AggregateValue extreme(String function, Term value) {
+    return new Rel.AggregateValue(
+        new Variable(function, value.type()), function, List.of(value), false, null, List.of());
+  }
+
+  private static Query copy(Rel groups) {
+    Rel copy = Rels.copy(groups, new HashMap<>());
+    return new Query(copy, List.copyOf(Rels.defined(copy)));
   }
 
   /**

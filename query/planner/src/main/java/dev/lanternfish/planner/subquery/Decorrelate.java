@@ -3,6 +3,7 @@ package dev.lanternfish.planner.subquery;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.EmptyGroups;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
@@ -11,6 +12,7 @@ import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -48,7 +50,30 @@ public record Decorrelate(Estimator estimator) {
   private Rel decorrelate(Rel.Join join, Function<Rel.Join, Rel> byDomain) {
     return !Rels.isLateral(join)
         ? join
-        : graft(join).or(() -> pullUp(join)).orElseGet(() -> byDomain.apply(join));
+        : upToFirstMatch(join)
+            .map(byDomain)
+            .or(() -> graft(join))
+            .or(() -> pullUp(join))
+            .orElseGet(() -> byDomain.apply(join));
+  }
+
+  /** A search in an endless list gets the LIMIT that ends it. */
+  private static Optional<Rel.Join> upToFirstMatch(Rel.Join join) {
+    if (join.kind().putsOutPairs()
+        || (join.kind() == JoinKind.MARK && !Logic.isTwoValued(join.condition()))
+        || !DomainJoin.canRunForEachValue(new Rel.Filter(join.right(), join.condition()))) {
+      return Optional.empty();
+    }
+    Set<Variable> right = Rels.variables(join.right());
+    List<Term> tests = Logic.conjuncts(join.condition());
+    Rel matches =
+        Rels.filter(join.right(), tests.stream().filter(test -> Terms.uses(test, right)).toList());
+    return Optional.of(
+        Rels.rejoin(
+            join,
+            join.left(),
+            new Rel.Limit(matches, 0, 1),
+            tests.stream().filter(test -> !Terms.uses(test, right)).toList()));
   }
 
   /** A set-returning function in FROM needs no join: it runs on the rows to its left. */

@@ -23,6 +23,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -48,6 +49,28 @@ final class Domain {
     this.keys = byRow ? more : outer;
     this.byRow = byRow;
     this.source = PruneUnused.apply(source(join, more), outer);
+  }
+
+  private Domain(List<Variable> outer, Rel row) {
+    this.outer = outer;
+    this.keys = List.of();
+    this.byRow = true;
+    this.source = row;
+  }
+
+  /** One of the values at a time: that in a round's only row, from this column on. */
+  Domain inRound(Variable round, int first) {
+    return new Domain(
+        outer,
+        new Rel.Limit(
+            new Rel.LastRound(
+                round, outer, IntStream.range(first, first + outer.size()).boxed().toList()),
+            0,
+            1));
+  }
+
+  boolean isOneValue() {
+    return keys.isEmpty();
   }
 
   /**
@@ -119,7 +142,10 @@ final class Domain {
    * those that are quickest to get.
    */
   static Rel source(Rel.Join join, List<Variable> more) {
-    boolean exact = Rels.hasCalls(join.right()) || Rels.needsItsGuard(join.right());
+    boolean exact =
+        Rels.hasCalls(join.right())
+            || Rels.needsItsGuard(join.right())
+            || DomainJoin.mayNeverEnd(join.right());
     Set<Variable> right = Rels.variables(join.right());
     List<Term> guard =
         Logic.conjuncts(join.condition()).stream()

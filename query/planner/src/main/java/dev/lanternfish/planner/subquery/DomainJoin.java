@@ -7,6 +7,7 @@ import com.google.common.collect.Maps;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
+import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
@@ -19,9 +20,11 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowNumbers;
 import dev.lanternfish.planner.algebra.Sharing;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.rewrite.ListedRows;
 import dev.lanternfish.planner.subquery.Domain.Bound;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -173,6 +176,9 @@ public final class DomainJoin {
                     IntStream.range(first, first + values.size()).boxed().toList())),
             values);
       }
+      case Rel.Limit _, Rel.Cutoff _ when domain.isOneValue() ->
+          over((Rel.Unary) rel, bind(((Rel.Unary) rel).input()));
+      case Rel.Unary node when rereadable && endsAList(node) -> forEachValue(node);
       case Rel.Cutoff cutoff -> bind(new Rel.Filter(cutoff.input(), cutoff.wanted()));
       case Rel.Filter filter
           when CountedWindow.of(filter).flatMap(this::counted).orElse(null) instanceof Rel rows ->
@@ -181,6 +187,50 @@ public final class DomainJoin {
       case Rel.Scan _, Rel.Rows _ ->
           throw new IllegalStateException("a leaf uses an outer variable");
     };
+  }
+
+  /** Whether a node is all that ends a list, which therefore cannot run for all values at once. */
+  private boolean endsAList(Rel.Unary node) {
+    return (node instanceof Rel.Cutoff
+            || (node instanceof Rel.Limit limit && limit.count() != Limit.ALL))
+        && canRunForEachValue(node.input())
+        && Collections.disjoint(Rels.free(node), rounds.keySet());
+  }
+
+  /** Whether a subquery may run for ever for an outer value that did not need it. */
+  static boolean mayNeverEnd(Rel subquery) {
+    return Rels.nodes(subquery).stream().anyMatch(ListedRows::hasNoEnd);
+  }
+
+  static boolean canRunForEachValue(Rel rows) {
+    return ListedRows.hasNoEnd(rows) && !Rels.hasCalls(rows);
+  }
+
+  private Bound forEachValue(Rel rel) {
+    Variable round = new Variable("round", SqlType.BOOLEAN);
+    List<Variable> columns = List.copyOf(Rels.variables(rel));
+    Map<Variable, Variable> renamed = new HashMap<>();
+    Bound all = domain.read();
+    Bound one = new DomainJoin(domain.inRound(round, 0), true).bind(Rels.copy(rel, renamed));
+    Map<Variable, Variable> values = fresh();
+    Rel rows =
+        new Rel.Recursive(
+            new Query(
+                all.rel(),
+                concat(
+                    List.copyOf(all.values().values()),
+                    columns.stream().map(column -> Terms.nullOf(column.type())).toList())),
+            new Query(
+                one.rel(),
+                concat(
+                    List.copyOf(one.values().values()),
+                    columns.stream().map(column -> Terms.substitute(column, renamed)).toList())),
+            concat(List.copyOf(values.values()), columns),
+            round,
+            Rel.Repeat.EACH_ROW);
+    List<Ordering> order = Rels.order(rel);
+    return new Bound(
+        order.isEmpty() ? rows : Rels.substitute(new Rel.Sort(rows, order), values), values);
   }
 
   /** A window that uses no outer value runs once, for the largest count that any of them has. */
@@ -218,7 +268,8 @@ public final class DomainJoin {
                   window.orderBy(),
                   window.calls()),
               values);
-      case Rel.Limit limit -> new Bound(limitEach(limit, partition), values);
+      case Rel.Limit limit when !domain.isOneValue() ->
+          new Bound(limitEach(limit, partition), values);
       default -> new Bound(node, values);
     };
   }
@@ -315,14 +366,20 @@ public final class DomainJoin {
 
   private Bound bindRecursive(Rel.Recursive recursive) {
     rounds.put(recursive.round(), recursive.variables().size());
+    DomainJoin ofStep = this;
+    if (recursive.repeat() == Rel.Repeat.EACH_ROW) {
+      ofStep =
+          new DomainJoin(domain.inRound(recursive.round(), recursive.variables().size()), true);
+      ofStep.rounds.putAll(rounds);
+    }
     Map<Variable, Variable> values = fresh();
     return new Bound(
         new Rel.Recursive(
             bindBranch(recursive.start()),
-            bindBranch(recursive.step()),
+            ofStep.bindBranch(recursive.step()),
             concat(recursive.variables(), values.values()),
             recursive.round(),
-            recursive.distinct()),
+            recursive.repeat()),
         values);
   }
 

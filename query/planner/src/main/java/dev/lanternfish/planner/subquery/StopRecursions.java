@@ -78,11 +78,7 @@ public final class StopRecursions {
     return withBase(
         rows,
         new Rel.Recursive(
-            recursive.start(),
-            step,
-            recursive.variables(),
-            recursive.round(),
-            recursive.distinct()));
+            recursive.start(), step, recursive.variables(), recursive.round(), recursive.repeat()));
   }
 
   /**
@@ -141,7 +137,7 @@ public final class StopRecursions {
                 new Query(step, append(recursive.step().outputs(), now.variable())),
                 append(columns, before.fresh()),
                 recursive.round(),
-                false))
+                recursive.repeat()))
         : Optional.empty();
   }
 

@@ -305,7 +305,12 @@ public final class SubqueriesToJoins {
         Rels.anyTerm(subquery.query(), Terms::needsItsGuard)
             || (Terms.needsItsGuard(subquery.value()) && Rels.mayFailFor(whole, Rels.free(whole)));
     List<Term> guard =
-        canFail || failsOnValues || Terms.hasCalls(subquery) ? repeatable(fullGuard) : List.of();
+        canFail
+                || failsOnValues
+                || Terms.hasCalls(subquery)
+                || DomainJoin.mayNeverEnd(subquery.query())
+            ? repeatable(fullGuard)
+            : List.of();
     Map<Variable, Variable> shielded = shield(subquery, fullGuard);
     Query owned = own(subquery, shielded, fullGuard);
     Query query = onlyIfNeeded(owned, subquery.kind(), fullGuard);

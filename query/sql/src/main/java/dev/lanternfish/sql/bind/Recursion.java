@@ -63,7 +63,13 @@ final class Recursion {
     Query next = QueryBinder.castColumns(step, columns, scope.typing()).computed().query();
     return Optional.of(
         Output.of(
-            new Rel.Recursive(start.computed().query(), next, columns, round, distinct), columns));
+            new Rel.Recursive(
+                start.computed().query(),
+                next,
+                columns,
+                round,
+                distinct ? Rel.Repeat.UNION : Rel.Repeat.UNION_ALL),
+            columns));
   }
 
   private Output lastRound() {

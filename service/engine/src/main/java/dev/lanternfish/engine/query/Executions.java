@@ -72,7 +72,7 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
               .services()
               .planner()
               .withSmallTables(smallRows)
-.forEarlierJob(scope.workload().job() && scope.caller().seed().isEmpty())
+              .forEarlierJob(scope.workload().job() && scope.caller().seed().isEmpty())
               .plan(query, scope.context(), target, rowLimit);
       scope.tracked().planned(plan);
       return plan;

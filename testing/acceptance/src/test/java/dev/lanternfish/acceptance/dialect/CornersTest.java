@@ -3,18 +3,23 @@ package dev.lanternfish.acceptance.dialect;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import dev.lanternfish.acceptance.Postgres;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.knownbugs.KnownBug;
 import java.util.Collections;
+import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Plain SQL in the corners where it has been seen to differ from PostgreSQL. */
@@ -56,9 +61,14 @@ class CornersTest {
   }
 
   private static void assertAgrees(String query, String timeout) throws Exception {
+    assertAgrees(query, query, timeout);
+  }
+
+  private static void assertAgrees(String query, String equivalent, String timeout)
+      throws Exception {
     try (SideBySide both = SideBySide.connect(CLUSTER, POSTGRES, "public")) {
       both.ours("SET statement_timeout = " + Sql.literal(timeout));
-      Outcome expected = both.reference(query);
+      Outcome expected = both.reference(equivalent);
       Outcome actual = both.ours(query);
       assertThat(actual.isSameAs(expected))
           .withFailMessage(
@@ -230,11 +240,45 @@ class CornersTest {
         "3s");
   }
 
+  /** Each list counts from an outer value or from 1. Its reader wants nothing past 300. */
+  static Stream<Arguments> readersOfEndlessLists() {
+    List<String> lists =
+        List.of(
+            "WITH RECURSIVE r (n) AS (SELECT %s UNION SELECT n + 1 FROM r) TABLE r",
+            "WITH RECURSIVE r (n) AS (SELECT %s UNION ALL SELECT n + 1 FROM r) TABLE r",
+            "SELECT * FROM generate_series(%s, 2000000000)");
+    List<String> readers =
+        List.of(
+            "SELECT * FROM t, LATERAL (SELECT n + g FROM @ LIMIT 2) x",
+            "SELECT * FROM t LEFT JOIN LATERAL (SELECT n FROM @ WHERE n % (g + 1) = 0 LIMIT 3 OFFSET 2) x ON n > 11",
+            "SELECT * FROM t, LATERAL (SELECT n FROM @ WHERE n % 3 = 0 LIMIT t.id - 1 OFFSET t.g) x",
+            "SELECT * FROM t, LATERAL (SELECT n FROM @ LIMIT (SELECT max(id) FROM t)) x",
+            "SELECT * FROM t, LATERAL (SELECT n FROM @ LIMIT 2 - t.id) x",
+            "SELECT id, (SELECT n FROM @ WHERE n > g AND n NOT IN (SELECT id FROM big WHERE id < 9) LIMIT 1) FROM t",
+            "SELECT id, ARRAY(SELECT n FROM @ WHERE NOT EXISTS (SELECT FROM t u WHERE u.id * t.g = n) LIMIT 4) FROM t",
+            "SELECT id FROM t WHERE EXISTS (SELECT FROM @ WHERE n = 7 * id)",
+            "SELECT id, id = 2 OR NOT EXISTS (SELECT FROM @ JOIN kinds ON n = kid + 9 * id) FROM t",
+            "SELECT id, (SELECT sum(n) FROM kinds, LATERAL (SELECT n FROM @ WHERE n > kid * id LIMIT 2) x) FROM t",
+            "SELECT * FROM t, LATERAL (SELECT 1 / (n - 2 * id) FROM @ LIMIT 3) x");
+    return Lists.cartesianProduct(readers, lists, List.of("t.id", "1")).stream()
+        .map(parts -> Arguments.of(parts.toArray()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("readersOfEndlessLists")
+  void aSubqueryReadsOnlyWhatItWantsOfAnEndlessList(String reader, String list, String first)
+      throws Exception {
+    assertAgrees(
+        reader.replace("@", "(" + list.formatted(first) + ") list (n)"),
+        reader.replace("@", "generate_series(" + first + ", 300) n"),
+        "30s");
+  }
+
   @Test
   @KnownBug("Q3")
-  void aLimitStopsAnEndlessRecursionThatDropsDuplicates() throws Exception {
+  void aLimitStopsAWalkOfACycleThatCountsItsSteps() throws Exception {
     assertAgrees(
-        "SELECT * FROM t, LATERAL (WITH RECURSIVE r (n) AS (SELECT t.id UNION SELECT n + 1 FROM r) SELECT n FROM r LIMIT 2) x",
+        "SELECT * FROM t, LATERAL (WITH RECURSIVE r (n) AS (SELECT t.id UNION SELECT n + 1 FROM r JOIN kinds ON kid = n % 2) SELECT n FROM r LIMIT 2) x",
         "3s");
   }
 
@@ -267,12 +311,16 @@ class CornersTest {
         "SELECT count((SELECT b.id FROM big b WHERE b.x <> a.x LIMIT 1)) FROM big a", "10s");
   }
 
-  @Test
-  @KnownBug("Z3568")
-  void aSubqueryWithNoEqualityStopsAtAComputedCount() throws Exception {
-    assertAgrees(
-        "SELECT count(*) FROM big a, LATERAL (SELECT FROM big b WHERE b.id <> a.id LIMIT a.id % 3) s",
-        "3s");
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "b.id <> a.id LIMIT a.id % 3",
+        "b.id <> a.id LIMIT 2 OFFSET a.x % 4",
+        "b.id <> a.id LIMIT CASE WHEN a.id > 1 THEN 1 END",
+        "b.id <> a.id UNION ALL SELECT x FROM big b WHERE b.x <> a.x LIMIT 3"
+      })
+  void soItDoesAtAComputedCountOrOverAUnion(String rest) throws Exception {
+    aSubqueryWithNoEqualityStopsAtAnyCount(rest);
   }
 
   @ParameterizedTest

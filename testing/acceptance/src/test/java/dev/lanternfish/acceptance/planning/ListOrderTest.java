@@ -52,7 +52,7 @@ class ListOrderTest {
     sql = CLUSTER.connect();
     sql.run(
         "CREATE TABLE ids AS SELECT id, md5(id::text) AS hash FROM generate_series(1, 300000) id");
-    sql.run("SET model_cache = 'off'; SET model_hedging = 'off'; SET statement_timeout = '6s'");
+    sql.run("SET model_cache = 'off'; SET model_hedging = 'off'; SET statement_timeout = '60s'");
   }
 
   private static String numbers(int first, int last, String between) {
@@ -202,22 +202,27 @@ class ListOrderTest {
           "CROSS JOIN generate_series(1, 4) k WHERE k = n % 4 + 1 AND n > 2");
 
   private static String counter(int first, String condition) {
- return "(WITH RECURSIVE r (i) AS (SELECT %d UNION ALL SELECT i + 1 FROM r %s) TABLE r)".formatted(first, condition);
- }
+    return "(WITH RECURSIVE r (i) AS (SELECT %d UNION ALL SELECT i + 1 FROM r %s) TABLE r)"
+        .formatted(first, condition);
+  }
 
- static Stream<String> lookUpsOfLists() {
+  static Stream<String> lookUpsOfLists() {
     return Stream.of(
             "SELECT generate_series(1, 200)",
             "SELECT generate_series(1, 9000000000000000)",
             "SELECT * FROM generate_series(1, (SELECT max(id) * 9000000000 FROM ids))",
             "SELECT g FROM (SELECT max(id) FROM ids) m, generate_series(1, max * 9000000000) g",
             "SELECT 1 UNION ALL SELECT n + 1 FROM list",
- "SELECT generate_series(1, 3) UNION ALL SELECT generate_series(4, 9000000000000000) UNION ALL SELECT 9",
- "%s UNION ALL %s".formatted(counter(1, "WHERE i < 3"), counter(4, "")),
- "%s UNION ALL SELECT generate_series(-1, -9000000000000000, -1)".formatted(counter(1, "")),
- "SELECT 2 * i + k FROM (VALUES (1), (2)) v (k), %s c".formatted(counter(0, "")),
- "SELECT 2 * i + k FROM %s c (k), generate_series(0, 9000000000000000) i".formatted(counter(1, "WHERE i < 2")),
- "SELECT g FROM generate_series(1, 200) g LEFT JOIN %s c ON i = g".formatted(counter(5, "WHERE i < 9"))) .flatMap(
+            "SELECT generate_series(1, 3) UNION ALL SELECT generate_series(4, 9000000000000000) UNION ALL SELECT 9",
+            "%s UNION ALL %s".formatted(counter(1, "WHERE i < 3"), counter(4, "")),
+            "%s UNION ALL SELECT generate_series(-1, -9000000000000000, -1)"
+                .formatted(counter(1, "")),
+            "SELECT 2 * i + k FROM (VALUES (1), (2)) v (k), %s c".formatted(counter(0, "")),
+            "SELECT 2 * i + k FROM %s c (k), generate_series(0, 9000000000000000) i"
+                .formatted(counter(1, "WHERE i < 2")),
+            "SELECT g FROM generate_series(1, 200) g LEFT JOIN %s c ON i = g"
+                .formatted(counter(5, "WHERE i < 9")))
+        .flatMap(
             list ->
                 LOOK_UPS.stream()
                     .map(

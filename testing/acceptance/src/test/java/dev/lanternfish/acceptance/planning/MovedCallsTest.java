@@ -420,15 +420,16 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("Z3580") void aViewsLimitStopsRandomAnswersThatAJoinHolds() throws Exception {
+  @KnownBug("Z3580")
+  void aViewsLimitStopsRandomAnswersThatAJoinHolds() throws Exception {
     sql.run(
         "CREATE MATERIALIZED VIEW drawn_view AS SELECT id FROM many WHERE id IN (SELECT id FROM notes WHERE ai_filter(body, 'Is it?', model => 'warm')) ORDER BY body LIMIT 10");
 
     assertThat(calls()).isLessThanOrEqualTo(LIMIT_BOUND);
- }
+  }
 
- @Test
- void aJobsLimitStopsRandomAnswersThatAJoinHolds() throws Exception {
+  @Test
+  void aJobsLimitStopsRandomAnswersThatAJoinHolds() throws Exception {
     sql.run(
         "SUBMIT JOB drawn AS CREATE TABLE drawn AS SELECT id FROM many WHERE id IN (SELECT id FROM notes WHERE ai_filter(body, 'Is it?', model => 'warm')) ORDER BY body LIMIT 10");
     sql.run("WAIT FOR JOB drawn");
@@ -941,9 +942,7 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("M13")
   void aDifferenceFromAnyOfAFilteredListMakesNoPairs() throws Exception {
-    sql.run("SET statement_timeout = '3s'");
 
     assertThat(
             sql.number(
