@@ -35,6 +35,11 @@ import java.util.stream.Stream;
  * @param others the rest of the condition
  */
 record CandidateJoin(Candidates left, Candidates right, List<Equality> keys, List<Term> others) {
+  /** So many trials take no longer than a hash join does. */
+  private static final double FEW_TRIALS = 1_000;
+
+  private static final double TRIALS_FOR_A_ROW = 2;
+
   /** Empty if it would have to try too many pairs. */
   static Optional<Candidates> of(
       Rel.Join join, Candidates left, Candidates right, Estimator estimator) {
@@ -51,7 +56,8 @@ record CandidateJoin(Candidates left, Candidates right, List<Equality> keys, Lis
     List<Term> conjuncts = Logic.conjuncts(join.condition());
     CandidateJoin sides = on(conjuncts, left, right);
     boolean searchesOnce = !join.kind().putsOutPairs() && sides.others.isEmpty();
-    if (!searchesOnce && !sides.isWorthTrying(estimator)) {
+    if ((!searchesOnce && !sides.isWorthTrying(estimator))
+        || (sides.losesAKey(join) && !sides.hasFewPairs(estimator))) {
       return Optional.empty();
     }
     return switch (join.kind()) {
@@ -116,9 +122,32 @@ record CandidateJoin(Candidates left, Candidates right, List<Equality> keys, Lis
   }
 
   private boolean isWorthTrying(Estimator estimator) {
-    return Demand.isWorthSorting(
-        estimator.of(join(JoinKind.INNER, right.rel(), Logic.TRUE)).rows(),
-        estimator.of(left.rel()).rows() + estimator.of(right.rel()).rows());
+    return Demand.isWorthSorting(pairCount(estimator), rowCount(estimator));
+  }
+
+  /**
+   * Whether the join could hash answers, which trials compare pair by pair. A row that only looks
+   * for its own answer in a list does not count, since it stays one candidate.
+   */
+  private boolean losesAKey(Rel.Join join) {
+    return Logic.conjuncts(join.condition()).stream()
+        .flatMap(each -> Equality.between(each, left.variables(), right.variables()).stream())
+        .anyMatch(
+            key ->
+                right.keyedBy(List.of(key.right())).isEmpty()
+                    || (join.kind().putsOutPairs() && left.keyedBy(List.of(key.left())).isEmpty()));
+  }
+
+  private boolean hasFewPairs(Estimator estimator) {
+    return pairCount(estimator) <= Math.max(FEW_TRIALS, TRIALS_FOR_A_ROW * rowCount(estimator));
+  }
+
+  private double pairCount(Estimator estimator) {
+    return estimator.of(join(JoinKind.INNER, right.rel(), Logic.TRUE)).rows();
+  }
+
+  private double rowCount(Estimator estimator) {
+    return estimator.of(left.rel()).rows() + estimator.of(right.rel()).rows();
   }
 
   private Foresight foresight() {
