@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.load;
 
+import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
@@ -31,10 +32,14 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds which of its new files a bound statement uses up. Where a path can keep rows out, a file
  * stays new unless a query shows that it gives a row, that its rows fail wherever they lie, or that
- * a later file supersedes it. See journal/files-that-count-as-loaded.md.
+ * a later file supersedes it. Where the statement can mean either, it fails. See journal/files-that-count-as-loaded.md.
  */
 public final class AdmittedFiles {
+  /** Superseded files are sought among so many times the files that one load takes. */
+  private static final int LOADS_AT_ONCE = 4;
+
   private final NewFiles files;
+  private final boolean readsTarget;
   private final Readings readings;
   private final Function<Query, List<List<@Nullable Object>>> run;
   private final Set<String> all;
@@ -45,6 +50,7 @@ public final class AdmittedFiles {
     this.files = files;
     this.run = run;
     readings = new Readings(statement, files);
+    readsTarget = files.isTargetReadBy(statement);
     all = files.tags();
     outcome =
         readings.giving().stream()
@@ -79,19 +85,36 @@ public final class AdmittedFiles {
       Trial byPaths = new Trial(route, files, Trial.Kind.PATHS);
       Trial whole = new Trial(route, files, Trial.Kind.ALL);
       Set<String> passed = new HashSet<>(passing(byPaths, some));
+      Trial sure = new Trial(route, files, Trial.Kind.BESIDE_DRAWS);
+      if (!sure.hasSameTests(byPaths)) {
+        refuseAny(Sets.difference(passed, passing(sure, some)), Doubt.ANSWER);
+      }
       if (!passed.isEmpty() && !whole.hasSameTests(byPaths)) {
         Set<String> withoutRows = Sets.difference(passed, passing(whole, some)).immutableCopy();
-        passed.removeAll(passing(new Trial(route, files, Trial.Kind.CONTENT), withoutRows));
+        Set<String> waiting = passing(new Trial(route, files, Trial.Kind.CONTENT), withoutRows);
+        if (route.sortsByLists()) {
+          refuseAny(waiting, Doubt.CLAUSES);
+        }
+        passed.removeAll(waiting);
       }
       admitted.addAll(passed);
     }
     for (Route route : readings.adding()) {
-      admitted.addAll(
-          Sets.difference(
-              passing(new Trial(route, files, Trial.Kind.PATHS), some),
-              passingAny(Trial.Kind.TIMELESS)));
+      Set<String> added = new HashSet<>(passing(new Trial(route, files, Trial.Kind.PATHS), some));
+      added.removeAll(admitted);
+      added.removeAll(passingAny(Trial.Kind.TIMELESS));
+      if (!added.isEmpty()) {
+        refuseAny(Sets.intersection(added, passingAny(Trial.Kind.LISTLESS)), Doubt.SUMMED);
+      }
+      admitted.addAll(added);
     }
     return admitted;
+  }
+
+  private void refuseAny(Set<String> doubtful, Doubt doubt) {
+    if (!doubtful.isEmpty()) {
+      throw doubt.about(files.withTags(doubtful).getFirst().uri());
+    }
   }
 
   private Set<String> passing(Trial trial, Set<String> some) {
@@ -103,11 +126,7 @@ public final class AdmittedFiles {
   }
 
   private Set<String> passingAny(Trial.Kind kind) {
-    return passingAny(readings.giving(), kind);
-  }
-
-  private Set<String> passingAny(List<Route> routes, Trial.Kind kind) {
-    return routes.stream()
+    return readings.giving().stream()
         .flatMap(route -> passing(new Trial(route, files, kind), all).stream())
         .collect(toSet());
   }
@@ -116,59 +135,45 @@ public final class AdmittedFiles {
   private Set<String> supersededBy(Set<String> admitted) {
     List<Influence> comparisons =
         readings.giving().stream()
-            .flatMap(route -> new Trial(route, files, Trial.Kind.ALL).influences())
+            .flatMap(route -> new Trial(route, files, Trial.Kind.ALL).influences().map(route::withTies))
             .filter(test -> test.has(Trait.OTHER_FILES))
             .toList();
+    Picks.Losers losers = Picks.judge(comparisons);
+    // A statement that reads its target decides for itself about a copy that comes later.
+    if (comparisons.isEmpty()
+        || admitted.isEmpty()
+        || losers == Picks.Losers.WAIT
+        || (losers == Picks.Losers.MAY_BE_COPIES && readsTarget)) {
+      return Set.of();
+    }
     Set<String> left = Sets.difference(all, admitted).immutableCopy();
-    Set<String> next = comparisons.isEmpty() || admitted.isEmpty() ? Set.of() : admittedAmong(left);
-    if (next.isEmpty()) {
-      return Set.of();
+    Set<String> lost = admittedAmong(left);
+    if (lost.isEmpty()) {
+      return lost;
     }
-    Influence compared = comparisons.stream().reduce(Influence.NONE, Influence::and);
-    boolean picksFiles = !compared.has(Trait.CONTENT) && compared.exactLevel() == 0;
-    if (compared.ranks().isEmpty()) {
-      // No path tells their order. A subquery that picks whole files, least first, goes forwards.
-
-      if (picksFiles && compared.picksLeast()) {
-        return Set.of();
-      }
-      Set<String> rivals =
-          picksFiles && !readings.consulted().isEmpty()
-              ? passingAny(readings.consulted(), Trial.Kind.OWN_PATH)
-              : all;
-      return Sets.union(next, Sets.intersection(passingAny(Trial.Kind.OWN_PATH), rivals));
+    if (losers == Picks.Losers.UNKNOWN) {
+      refuseAny(lost, Doubt.DIRECTION);
     }
-    Comparator<String> age = order(compared.ranks());
-    String first = Collections.min(next, age.thenComparing(Comparator.naturalOrder()));
-    Set<String> later =
-        Sets.filter(admitted, tag -> age.compare(tag, first) >= (picksFiles ? 1 : 0));
-    if (later.isEmpty() || admittedAmong(Sets.union(left, later).immutableCopy()).contains(first)) {
-      // It waits only for earlier files: the loads work through a backlog.
-      return Set.of();
+    // Repeats on all the files would read each as often as there are snapshots.
+    List<String> rest = files.withTags(Sets.intersection(Sets.difference(left, lost), passingAny(Trial.Kind.OWN_PATH))).stream().map(files.tag()).toList();
+    for (List<String> some : Lists.partition(rest, LOADS_AT_ONCE * admitted.size())) {
+      lost.addAll(admittedByRepeats(Set.copyOf(some)));
     }
-    String last = Collections.max(next, age);
-    return Sets.filter(passingAny(Trial.Kind.OWN_PATH), tag -> age.compare(tag, last) <= 0);
+    lost.addAll(admittedByRepeats(Sets.difference(left, lost)));
+    if (losers == Picks.Losers.MAY_BE_COPIES
+        && !run.apply(files.rowOnlyIn(lost, admitted)).isEmpty()) {
+      refuseAny(lost, Doubt.COPIES);
+    }
+    return lost;
   }
 
-  private Comparator<String> order(Set<Term> by) {
-    Map<Integer, Variable> paths = new TreeMap<>(files.pathColumns());
-    List<Ordering> keys = by.stream().map(key -> Ordering.ascending(Terms.orNull(key))).toList();
-    Variable tag = new Variable("tag", SqlType.TEXT);
-    paths.put(files.source().columns().size(), tag);
-    Rel listing =
-        new Rel.Scan(files.listing(), List.copyOf(paths.values()), List.copyOf(paths.keySet()));
-    Variable rank = new Variable("rank", SqlType.BIGINT);
-    var ranking = new Rel.WindowValue(rank, "dense_rank", List.of(), null, Rel.Frame.DEFAULT);
-    Rel ranked =
-        new Rel.Aggregate(
-            new Rel.Window(listing, List.of(), keys, List.of(ranking)),
-            List.of(Assignment.of("tag", tag), Assignment.of("rank", rank)),
-            List.of());
-    Map<String, Long> ranks = new HashMap<>();
-    for (var row : run.apply(new Query(ranked, List.copyOf(Rels.defined(ranked))))) {
-      ranks.merge(
-          (String) requireNonNull(row.getFirst()), (Long) requireNonNull(row.getLast()), Math::max);
+  /** The files that loads would let in until none is, if only these were new. */
+  private Set<String> admittedByRepeats(Set<String> some) {
+    Set<String> left = new HashSet<>(some);
+    boolean goesOn = true;
+    while (goesOn && !left.isEmpty()) {
+      goesOn = left.removeAll(admittedAmong(left));
     }
-    return Comparator.comparing(each -> ranks.getOrDefault(each, Long.MAX_VALUE));
+    return Sets.difference(some, left).immutableCopy();
   }
 }

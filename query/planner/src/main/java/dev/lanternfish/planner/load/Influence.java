@@ -1,21 +1,23 @@
 package dev.lanternfish.planner.load;
 
+import static java.util.stream.Collectors.toSet;
+import java.util.function.UnaryOperator;
+import java.util.function.Predicate;
 import com.google.common.collect.Sets;
 import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.plan.logical.Term;
+import java.util.List;
 import java.util.Set;
 
 /**
  * What a value on a {@link Route} depends on.
  *
- * @param keys what it takes from paths: their columns, or the values that it reads out of their
- *     text
- * @param ranks the keys by which it puts files in order, the deciding one first
+ * @param picks the choices among the new files that decide it
  * @param steps the steps of the route that it needs, by number
  * @param exactLevel up to which level the route must run as written, for the value to be right
  */
 record Influence(
-    Set<Trait> traits, Set<Term> keys, Set<Term> ranks, Set<Integer> steps, int exactLevel) {
+    Set<Trait> traits, Set<Pick> picks, Set<Integer> steps, int exactLevel) {
   enum Trait {
     /** The route's rows, if only their number. */
     OWN_ROWS,
@@ -27,15 +29,19 @@ record Influence(
     PATH,
     /** A path only as it compares with what the target has, which tells if a row is stale. */
     STORED_PATH,
-    /** Whether a path comes before or after something. */
-    ORDER,
-    /** The greatest of values that no path gives. */
-    GREATEST,
-    /** The least of them, or the first in ascending order. */
-    LEAST,
-    /** Such values in descending order. */
-    DESCENDING,
-    LIMIT,
+    /** The clock, a date in a path, or whether a path comes before or after something. */
+    TIME,
+    /** Another table or a subquery, which may have other rows in a later run. */
+    LIST,
+    /** A number or a time that is not the files', outside any question to a model. */
+    BOUND,
+    /** The value itself can differ among the rows of one file. */
+    FIELD,
+    /** It may rise with a column. See {@link Trends}. */
+    RISING,
+    FALLING,
+    /** A summary of the new files that seeks neither their least nor their greatest. */
+    UNDIRECTED,
     TARGET,
     /** Which other files are new. */
     OTHER_FILES,
@@ -51,15 +57,23 @@ record Influence(
   static final Influence NONE = of();
 
   static Influence of(Trait... traits) {
-    return new Influence(Set.of(traits), Set.of(), Set.of(), Set.of(), 0);
+    return new Influence(Set.of(traits), Set.of(), Set.of(), 0);
+  }
+
+  static Influence of(Pick pick) {
+    return new Influence(Set.of(), Set.of(pick), Set.of(), 0);
+  }
+
+  static Influence all(List<Influence> parts) {
+    return parts.stream().reduce(NONE, Influence::and);
   }
 
   static Influence ofStep(int step) {
-    return new Influence(Set.of(), Set.of(), Set.of(), Set.of(step), 0);
+    return new Influence(Set.of(), Set.of(), Set.of(step), 0);
   }
 
   static Influence exactTo(int level) {
-    return new Influence(Set.of(), Set.of(), Set.of(), Set.of(), level);
+    return new Influence(Set.of(), Set.of(), Set.of(), level);
   }
 
   boolean has(Trait trait) {
@@ -74,8 +88,7 @@ record Influence(
   Influence and(Influence other) {
     return new Influence(
         Sets.union(traits, other.traits).immutableCopy(),
-        Sets.union(keys, other.keys).immutableCopy(),
-        Sets.union(ranks, other.ranks).immutableCopy(),
+        Sets.union(picks, other.picks).immutableCopy(),
         Sets.union(steps, other.steps).immutableCopy(),
         Math.max(exactLevel, other.exactLevel));
   }
@@ -86,42 +99,57 @@ record Influence(
 
   Influence without(Trait... dropped) {
     return new Influence(
-        Sets.difference(traits, Set.of(dropped)).immutableCopy(), keys, ranks, steps, exactLevel);
+        Sets.difference(traits, Set.of(dropped)).immutableCopy(), picks, steps, exactLevel);
   }
 
   Influence withoutPath() {
-    return without(Trait.PATH, Trait.OWN_PATH, Trait.STORED_PATH)
-        .withKeys(Set.of())
-        .withRanks(Set.of());
+    return without(Trait.PATH, Trait.OWN_PATH, Trait.STORED_PATH, Trait.TIME);
   }
 
-  Influence withKeys(Set<Term> others) {
-    return new Influence(traits, others, ranks, steps, exactLevel);
+  /** As a cause of something else, without what holds only for the value itself. */
+  Influence asCause() {
+    return without(Trait.FIELD, Trait.RISING, Trait.FALLING);
   }
 
-  Influence withRanks(Set<Term> others) {
-    return new Influence(traits, keys, others, steps, exactLevel);
+  Influence only(Trait... kept) {
+    return new Influence(
+        Sets.intersection(traits, Set.of(kept)).immutableCopy(), Set.of(), Set.of(), 0);
+  }
+
+  Influence trend() {
+    return only(Trait.RISING, Trait.FALLING);
+  }
+
+  boolean isOfFiles() {
+    return has(Trait.OWN_ROWS) || has(Trait.OTHER_FILES);
+  }
+
+  Influence keepPicks(Predicate<Pick> kept) {
+    return new Influence(traits, picks.stream().filter(kept).collect(toSet()), steps, exactLevel);
+  }
+
+  Influence mapPicks(UnaryOperator<Pick> change) {
+    return new Influence(traits, picks.stream().map(change).collect(toSet()), steps, exactLevel);
+  }
+
+  Influence withoutPicks() {
+    return keepPicks(_ -> false).without(Trait.UNDIRECTED);
   }
 
   /** Whether it tests a file's time, which will come, rather than its kind. */
-  boolean waits() {
-    return isOfPath()
-        && (has(Trait.ORDER)
-            || !ranks.isEmpty()
-            || keys.stream().anyMatch(key -> Category.of(key.type()) == Category.DATETIME));
+  boolean waitsForTime() {
+    return isOfPath() && has(Trait.TIME);
   }
 
-  /** Whether it picks by the least of values that no path gives, or by none. */
-  boolean picksLeast() {
-    return !has(Trait.DESCENDING)
-        && (has(Trait.LIMIT) || (has(Trait.LEAST) && !has(Trait.GREATEST)));
+  /** Whether a file that fails it for its path may pass in a later run. */
+  boolean waits() {
+    return waitsForTime() || (has(Trait.PATH) && has(Trait.LIST));
   }
 
   /** Only what it takes to compute the value. */
   Influence needs() {
     return new Influence(
         has(Trait.OUTER_ROW) ? Set.of(Trait.OUTER_ROW) : Set.of(),
-        Set.of(),
         Set.of(),
         steps,
         exactLevel);

@@ -1,5 +1,8 @@
 package dev.lanternfish.planner.load;
 
+import java.util.function.Supplier;
+import dev.lanternfish.planner.load.Pick.End;
+import dev.lanternfish.expr.type.Category;
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
@@ -34,11 +37,31 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link Influence} of terms and relations from that of their variables. */
 final class Influences {
+  /**
+   * Where a term stands.
+   *
+   * @param outer the variables that its subquery takes from outside
+   * @param negated whether it is under a NOT within that subquery
+   */
+  private record Place(Set<Variable> outer, boolean negated) {
+    boolean isOuter(Term term) {
+      return Terms.uses(term, outer) && outer.containsAll(Terms.variables(term));
+    }
+  }
+
+  /** A call of a window or an aggregate. */
+  private record Summary(
+      List<Term> keys,
+      String function,
+      List<Term> arguments,
+      @Nullable Term filter,
+      List<Ordering> order) {}
+
   private final NewFiles files;
   private final Map<Variable, Influence> variables = new HashMap<>();
 
-  /** The variables that a path alone gives, as terms of {@link NewFiles#pathColumns}. */
-  private final Map<Variable, Term> spelled = new HashMap<>();
+  /** The variables that a path alone gives. */
+  private final Set<Variable> givenByPath = new HashSet<>();
 
   /** Those that number the route's rows that agree in some value. */
   private final Set<Variable> copyNumbers = new HashSet<>();
@@ -47,6 +70,8 @@ final class Influences {
 
   /** For WITH queries, whose variables stand for other rows there than on a route through them. */
   private final Influences shared;
+
+  private Place place = new Place(Set.of(), false);
 
   Influences(NewFiles files) {
     this(files, new Influences(files, null));
@@ -67,7 +92,9 @@ final class Influences {
 
   void define(Assignment one) {
     set(one.variable(), of(one.value()));
-    spell(one.value()).ifPresent(term -> spelled.put(one.variable(), term));
+    if (isGivenByPath(one.value())) {
+ givenByPath.add(one.variable());
+}
     if (one.value() instanceof Variable same && copyNumbers.contains(same)) {
       copyNumbers.add(one.variable());
     }
@@ -80,18 +107,22 @@ final class Influences {
   Influence of(Term term) {
     return switch (term) {
       case Variable variable -> variables.getOrDefault(variable, Influence.of(Trait.OUTER_ROW));
-      case Term.Literal _, Term.ModelError _ -> of(term.arguments());
-      case Term.Subquery subquery -> ofRows(subquery.query()).and(of(subquery.value()));
+      case Term.Literal _, Term.ModelError _ -> computed(term, parts(term));
+      case Term.Subquery subquery ->
+          at(new Place(Terms.variables(subquery), false), () -> ofSubquery(subquery));
       case Term.Let let -> {
         define(new Assignment(let.variable(), let.value()));
         yield of(let.body());
       }
       case Term.ModelAnswer call -> {
-        Influence asked = of(call.arguments()).with(Trait.ANSWER);
+        Influence asked = of(call.arguments()).without(Trait.LIST, Trait.BOUND).and(Trends.UNKNOWN).with(Trait.ANSWER);
         yield files.isStored(call) ? asked : asked.with(Trait.DRAW);
       }
       case Term.Call call -> ofCall(call);
-      case Term.Special _ -> keyed(term, of(term.arguments()));
+      case Term.Special _ ->
+          at(
+              new Place(place.outer, place.negated != Logic.is(term, Expr.Form.NOT)),
+              () -> computed(term, parts(term)));
     };
   }
 
@@ -100,27 +131,99 @@ final class Influences {
     return of(term).and(of(Terms.variables(term)).needs());
   }
 
+  private Influence at(Place inner, Supplier<Influence> find) {
+    Place before = place;
+    place = inner;
+    Influence found = find.get();
+    place = before;
+    return found;
+  }
+
+  private List<Influence> parts(Term term) {
+    return term.arguments().stream().map(this::of).toList();
+  }
+
+  private static Influence computed(Term term, List<Influence> parts) {
+    Influence all =
+        Influence.all(parts).without(Trait.RISING, Trait.FALLING).and(Trends.of(term, parts));
+    boolean isClock = term instanceof Term.Call && parts.isEmpty();
+    if (isTime(term) && (isClock || (all.has(Trait.PATH) && !all.has(Trait.CONTENT)))) {
+      all = all.with(Trait.TIME);
+    }
+    return Trends.isQuantity(term) && !all.isOfFiles() ? all.with(Trait.BOUND) : all;
+  }
+
+  private static boolean isTime(Term term) {
+    return Category.of(term.type()) == Category.DATETIME;
+  }
+
+  private Influence ofSubquery(Term.Subquery subquery) {
+    Influence rows = ofRows(subquery.query());
+    Influence all = rows.and(of(subquery.value()));
+    Set<Variable> outer = Rels.free(subquery.query());
+    if (!rows.has(Trait.OTHER_FILES)) {
+      return outer.isEmpty() && !rows.has(Trait.TARGET) ? all.with(Trait.LIST) : all;
+    }
+    if (subquery.kind() == Term.Subquery.Kind.ARRAY) {
+      all = all.and(Picks.ofRanking(keys(Rels.order(subquery.query())), false));
+    }
+    if (of(outer).has(Trait.FIELD)) {
+      return all.mapPicks(Pick::forEachKey).with(Trait.FIELD);
+    }
+    boolean givesPaths =
+        isGivenByPath(subquery.value()) && !Terms.variables(subquery.value()).isEmpty();
+    return givesPaths ? all.mapPicks(Pick::ofFiles) : all;
+  }
+
   private Influence ofCall(Term.Call call) {
-    List<Influence> parts = call.arguments().stream().map(this::of).toList();
-    Influence all = parts.stream().reduce(Influence.NONE, Influence::and);
+    List<Influence> parts =
+        Equality.COMPARISONS.contains(call.function()) ? sides(call) : parts(call);
+    Influence all = computed(call, parts);
     if (keepsFirstCopy(call)) {
       return all.withoutPath().with(Trait.CONTENT);
     }
     if (call.function().matches("[<>]=?") && all.has(Trait.PATH)) {
-      all = all.with(Trait.ORDER);
-      if (all.ranks().isEmpty() && parts.stream().allMatch(part -> part.has(Trait.PATH))) {
-        all =
-            all.and(
-                ranking(
-                    Collections.min(parts, Comparator.comparingInt(part -> part.keys().size()))));
-      }
+      all = all.with(Trait.TIME);
     }
     if (Equality.COMPARISONS.contains(call.function())
         && all.has(Trait.PATH)
         && parts.stream().anyMatch(part -> part.has(Trait.TARGET) && !part.has(Trait.PATH))) {
       return all.without(Trait.PATH).with(Trait.STORED_PATH);
     }
-    return Terms.isVolatileFunction(call) ? all.with(Trait.DRAW) : keyed(call, all);
+    return Terms.isVolatileFunction(call) ? all.with(Trait.DRAW).and(Trends.UNKNOWN) : all;
+  }
+
+  /** The sides of a comparison, with only the picks that it makes. */
+  private List<Influence> sides(Term.Call call) {
+    boolean descends = call.function().startsWith(">");
+    List<Term> terms = descends ? call.arguments().reversed() : call.arguments();
+    List<Influence> sides = terms.stream().map(this::of).toList();
+    if (call.function().equals("<>") || !sides.stream().allMatch(Influence::isOfFiles)) {
+      // A rank or a difference picks by itself, but an extreme only where files must match it.
+      return sides.stream()
+          .map(
+              side ->
+                  side.trend().equals(Trends.UNKNOWN)
+                      ? side
+                      : Picks.without(End.LEAST, Picks.without(End.GREATEST, side)))
+          .toList();
+    }
+    if (call.function().equals("=")) {
+      return sides;
+    }
+    Influence lesser = sides.getFirst();
+    Influence greater = sides.getLast();
+    boolean rivalIsLess = place.isOuter(terms.getLast());
+    if (!Influence.all(sides).picks().stream().allMatch(Pick::isForEachKey)) {
+      return List.of(Picks.without(End.LEAST, lesser), Picks.without(End.GREATEST, greater));
+    }
+    if (rivalIsLess == place.isOuter(terms.getFirst())) {
+      return List.of(lesser, greater.with(Trait.UNDIRECTED));
+    }
+    // If a repeat lets in more files, it is because a rival that passed this test has gone.
+    End wins = rivalIsLess != place.negated ? End.LEAST : End.GREATEST;
+    Influence pick = Picks.ofRanking(List.of(new Picks.Key(lesser.and(greater), wins)), false);
+    return List.of(lesser, greater.and(pick));
   }
 
   /** The others are then rejected as duplicates, even if their paths chose the one to keep. */
@@ -137,31 +240,11 @@ final class Influences {
         : term instanceof Term.Literal(_, Long value) && value == number;
   }
 
-  /** What is read out of a path's text takes its place as a key, since it may sort otherwise. */
-  private Influence keyed(Term term, Influence parts) {
-    boolean readsText =
-        !parts.keys().isEmpty()
-            && parts.keys().stream().allMatch(key -> Equality.isText(key.type()))
-            && !term.type().equals(SqlType.BOOLEAN);
-    if (readsText
-        && Logic.is(term, Expr.Form.CASE)
-        && term.arguments().get(1) instanceof Term.Literal) {
-      // A preference among kinds is no order in time.
-      return parts.withKeys(Set.of());
-    }
-    return readsText ? spell(term).map(key -> parts.withKeys(Set.of(key))).orElse(parts) : parts;
-  }
-
-  boolean isGivenByPath(Variable variable) {
-    return spelled.containsKey(variable);
-  }
-
-  private Optional<Term> spell(Term term) {
-    return Terms.hasSubquery(term)
-            || Terms.hasCalls(term)
-            || !spelled.keySet().containsAll(Terms.variables(term))
-        ? Optional.empty()
-        : Terms.inline(term, spelled);
+  boolean isGivenByPath(Term term) {
+    return !Terms.hasSubquery(term)
+        && !Terms.hasCalls(term)
+        && !Terms.isVolatile(term)
+        && givenByPath.containsAll(Terms.variables(term));
   }
 
   /** What decides which rows a relation has. It also notes the influence of its variables. */
@@ -173,10 +256,10 @@ final class Influences {
     for (Rel input : Rels.inputs(rel)) {
       inputs = inputs.and(ofRows(input));
     }
-    return inputs.and(ofNode(rel));
+    return inputs.and(ofNode(rel, inputs.has(Trait.OTHER_FILES)).asCause());
   }
 
-  private Influence ofNode(Rel node) {
+  private Influence ofNode(Rel node, boolean readsFiles) {
     switch (node) {
       case Rel.Scan scan -> {
         return ofScan(scan);
@@ -185,10 +268,10 @@ final class Influences {
         return ofReader(reader);
       }
       case Rel.Compute compute -> compute.assignments().forEach(this::define);
-      case Rel.Window window -> defineCalls(window);
+      case Rel.Window window -> defineCalls(window, readsFiles);
       case Rel.Aggregate aggregate -> {
         aggregate.keys().forEach(this::define);
-        defineCalls(aggregate);
+        defineCalls(aggregate, readsFiles && !hasOnlyTies(aggregate.input()));
         return of(aggregate.keyValues());
       }
       case Rel.SetOperation set -> {
@@ -200,43 +283,65 @@ final class Influences {
         }
         return set.kind() == Rel.SetKind.UNION_ALL ? Influence.NONE : of(set.variables());
       }
-      case Rel.Limit limit -> {
-        return ranking(Rels.order(limit)).with(Trait.LIMIT);
+      case Rel.Sort _ -> {
+        return of(Rels.terms(node)).withoutPicks();
       }
-
+      case Rel.Limit limit -> {
+        return readsFiles && !(limit.count() == 1 && hasOnlyTies(limit.input()))
+            ? Picks.ofLimit(keys(NewFiles.writtenOrder(limit)))
+            : Influence.NONE;
+      }
       default -> {
         Influence all = of(Rels.terms(node));
-        Rels.defined(node).forEach(variable -> set(variable, all));
+        Rels.defined(node).forEach(variable -> set(variable, all.with(Trait.RISING)));
         return all;
       }
     }
     return Influence.NONE;
   }
 
+  /** Whether the rows all equal one extreme of the files, so that taking one only breaks a tie. */
+  private boolean hasOnlyTies(Rel rel) {
+    return switch (rel) {
+      case Rel.Sort _, Rel.Compute _ -> hasOnlyTies(((Rel.Unary) rel).input());
+      case Rel.Filter filter ->
+          Logic.conjuncts(filter.condition()).stream()
+              .filter(test -> test instanceof Term.Call call && call.function().equals("="))
+              .flatMap(test -> test.arguments().stream())
+              .anyMatch(
+                  side ->
+                      side instanceof Term.Subquery extreme
+                          && Terms.variables(extreme).isEmpty()
+                          && !of(extreme.value()).picks().isEmpty());
+      default -> false;
+    };
+  }
+
   private Influence ofScan(Rel.Scan scan) {
     Influence rows =
         switch (scan.source()) {
           case ScanSource.Files _ ->
-              files.areReadBy(scan) ? Influence.of(Trait.OTHER_FILES) : Influence.NONE;
+              files.areReadBy(scan) ? Influence.of(Trait.OTHER_FILES, Trait.FIELD) : Influence.of(Trait.LIST);
           case ScanSource.Table table ->
-              table.equals(files.target()) ? Influence.of(Trait.TARGET) : Influence.NONE;
-          case ScanSource.Remote _, ScanSource.Coordinator _ -> Influence.of(Trait.UNPINNED);
+              Influence.of(table.equals(files.target()) ? Trait.TARGET : Trait.LIST);
+          case ScanSource.Remote _, ScanSource.Coordinator _ -> Influence.of(Trait.UNPINNED, Trait.LIST);
         };
-    defineColumns(scan, rows, rows);
+    defineColumns(scan, rows.asCause(), rows);
     return rows;
   }
 
   void defineColumns(Rel.Scan scan, Influence inPath, Influence others) {
-    Map<Integer, Variable> paths = files.areReadBy(scan) ? files.pathColumns() : Map.of();
+    Set<Integer> paths = files.areReadBy(scan) ? files.pathColumns() : Set.of();
     Streams.forEachPair(
         scan.variables().stream(),
         scan.positions().stream(),
         (variable, position) -> {
-          if (paths.get(position) instanceof Variable column) {
-            set(variable, inPath.with(Trait.PATH).withKeys(Set.of(column)));
-            spelled.put(variable, column);
+          if (paths.contains(position)) {
+            Influence path = inPath.and(Influence.of(Trait.PATH, Trait.RISING));
+            set(variable, isTime(variable) ? path.with(Trait.TIME) : path);
+            givenByPath.add(variable);
           } else {
-            set(variable, others);
+            set(variable, others.with(Trait.RISING));
           }
         });
   }
@@ -252,37 +357,48 @@ final class Influences {
         reader.columns().stream(),
         (variable, column) -> {
           set(variable, shared.of(column));
-          shared.spell(column).ifPresent(term -> spelled.put(variable, term));
+if (shared.isGivenByPath(column)) {
+givenByPath.add(variable);
+}
         });
     return rows;
   }
 
-  void defineCalls(Rel.Window window) {
+  /**
+   * @param picks whether its calls can choose among the new files
+   */
+  void defineCalls(Rel.Window window, boolean picks) {
     for (Rel.WindowValue call : window.calls()) {
-      set(
-          call.variable(),
-          ofGroup(
+      var summary =
+          new Summary(
               window.partitionBy(),
               call.function(),
               call.arguments(),
               call.filter(),
-              window.orderBy()));
+              window.orderBy());
+      Influence value = ofGroup(summary, picks).and(of(window.partitionBy()).only(Trait.FIELD));
+      if (!call.function().matches("(first|last)_value") && !window.orderBy().isEmpty()) {
+        Influence row =
+            of(Lists.transform(window.orderBy(), Ordering::value)).and(of(call.arguments()));
+        value = value.and(row.only(Trait.FIELD));
+      }
+      set(call.variable(), value);
       if (call.function().equals("row_number") && of(window.partitionBy()).has(Trait.OWN_ROWS)) {
         copyNumbers.add(call.variable());
       }
     }
   }
 
-  void defineCalls(Rel.Aggregate aggregate) {
+  void defineCalls(Rel.Aggregate aggregate, boolean picks) {
     for (Rel.AggregateValue call : aggregate.calls()) {
-      set(
-          call.variable(),
-          ofGroup(
+      var summary =
+          new Summary(
               aggregate.keyValues(),
               call.function(),
               call.arguments(),
               call.filter(),
-              call.orderBy()));
+              call.orderBy());
+      set(call.variable(), ofGroup(summary, picks));
       if (call.function().equals(EstimateCall.AGGREGATE)) {
         add(List.of(call.variable()), Influence.of(Trait.DRAW));
       }
@@ -290,52 +406,49 @@ final class Influences {
   }
 
   /** A path that only divides a group further, or breaks its ties, does not decide its value. */
-  private Influence ofGroup(
-      List<Term> keys,
-      String function,
-      List<Term> arguments,
-      @Nullable Term filter,
-      List<Ordering> order) {
-    Influence value = of(arguments).and(filter == null ? Influence.NONE : of(filter));
+  private Influence ofGroup(Summary call, boolean picks) {
+    Influence arguments = of(call.arguments);
+    Influence value = arguments.and(call.filter == null ? Influence.NONE : of(call.filter));
     boolean breaksTies = value.has(Trait.CONTENT);
-    if (function.matches("min|max")) {
-      value =
-          value.and(ranking(of(arguments), function.equals("max") ? Trait.GREATEST : Trait.LEAST));
-    } else if (!breaksTies) {
-      value =
-          value.and(ranking(order.stream().filter(one -> !keys.contains(one.value())).toList()));
-    }
-    for (Ordering ordering : order) {
+    for (Ordering ordering : call.order) {
       Influence key = of(ordering.value());
       value = value.and(breaksTies ? key.withoutPath() : key);
       breaksTies |= key.has(Trait.CONTENT);
     }
-    Influence group = of(keys);
-    return value.and(group.has(Trait.CONTENT) ? group.withoutPath() : group.withKeys(Set.of()));
+    Influence group = of(call.keys);
+    value = value.and(group.has(Trait.CONTENT) ? group.withoutPath() : group.without(Trait.TIME));
+    if (picks && !call.function.matches("bool_or|bool_and|every")) {
+      Influence pick = Picks.ofRanking(ranking(call), group.has(Trait.FIELD));
+      value = value.withoutPicks().and(arguments.has(Trait.FIELD) ? pick.mapPicks(Pick::ofRows) : pick);
+    }
+    boolean keepsOrder = call.function.matches("min|max|avg|(first|last|any)_value");
+    return value.asCause().and(keepsOrder ? arguments.trend() : Trends.UNKNOWN);
   }
 
-  /** The keys after one that no path gives only break its ties. */
-  private Influence ranking(List<Ordering> order) {
-    Influence all = Influence.NONE;
-    for (Ordering ordering : order) {
-      Influence next =
-          ranking(of(ordering.value()), ordering.descending() ? Trait.DESCENDING : Trait.LEAST);
-      all = all.and(next);
-      if (next.ranks().isEmpty()) {
-        break;
-      }
-    }
-    return all;
+  private List<Picks.Key> ranking(Summary call) {
+    List<Picks.Key> order =
+        keys(call.order.stream().filter(one -> !call.keys.contains(one.value())).toList());
+    return switch (call.function) {
+      case "min" -> List.of(key(call.arguments.getFirst(), End.LEAST));
+      case "max" -> List.of(key(call.arguments.getFirst(), End.GREATEST));
+      case "last_value", "lead" ->
+          Lists.transform(order, key -> new Picks.Key(key.value(), key.first().opposite()));
+      case "row_number", "rank", "dense_rank", "first_value", "lag", "count", "sum", "array_agg" ->
+          order;
+      default -> List.of();
+    };
   }
 
-  private Influence ranking(Influence value, Trait... withoutKeys) {
-    if (value.keys().isEmpty()) {
-      return Influence.of(withoutKeys);
-    }
-    Collection<Variable> columns = new TreeMap<>(files.pathColumns()).values();
-    Comparator<Term> outerFolderFirst =
-        Comparator.comparing(key -> Iterables.indexOf(columns, Terms.variables(key)::contains));
-    return Influence.NONE.withRanks(
-        ImmutableSet.copyOf(ImmutableList.sortedCopyOf(outerFolderFirst, value.keys())));
+  private List<Picks.Key> keys(List<Ordering> order) {
+    return order.stream()
+        .map(one -> key(one.value(), one.descending() ? End.GREATEST : End.LEAST))
+        .toList();
+  }
+
+  private Picks.Key key(Term value, End first) {
+    Influence all = of(value);
+    return new Picks.Key(
+        value.type().equals(SqlType.BOOLEAN) ? all.without(Trait.RISING, Trait.FALLING) : all,
+        first);
   }
 }

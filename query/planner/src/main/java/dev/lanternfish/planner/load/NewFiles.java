@@ -1,5 +1,11 @@
 package dev.lanternfish.planner.load;
 
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.expr.Expr;
+import java.util.stream.IntStream;
+import java.util.function.Predicate;
+import java.util.Collections;
 import static java.util.stream.Collectors.toSet;
 
 import dev.lanternfish.plan.ScanSource;
@@ -26,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * @param tagged has the source's rows and columns, and then a tag for each row's file, without
  *     commas
  * @param listing the same, but with one row for each file if nothing within them is read
- * @param pathColumns by position, a variable for each column that the paths give
+ * @param pathColumns the positions of the columns that the paths give
  * @param target null for a new table
  * @param storesAnswers whether the statement uses stored answers
  */
@@ -35,12 +41,53 @@ public record NewFiles(
     ScanSource.Files tagged,
     ScanSource.Files listing,
     Function<ScanSource.File, String> tag,
-    Map<Integer, Variable> pathColumns,
+    Set<Integer> pathColumns,
     @Nullable ScanSource target,
     boolean storesAnswers) {
 
   public Set<String> tags() {
     return source.files().stream().map(tag).collect(toSet());
+  }
+
+  /** The files with these tags, in the source's order. */
+  List<ScanSource.File> withTags(Set<String> tags) {
+    return source.files().stream().filter(file -> tags.contains(tag.apply(file))).toList();
+  }
+
+  boolean isTargetReadBy(Query statement) {
+    return hasNode(statement, node -> node instanceof Rel.Scan scan && scan.source().equals(target));
+  }
+
+  public Query countRows(Set<String> tags) {
+    Variable rows = new Variable("rows", SqlType.BIGINT);
+    var count = new Rel.AggregateValue(rows, "count", List.of(), false, null, List.of());
+    return new Query(new Rel.Aggregate(contentOf(tags).rel(), List.of(), List.of(count)), List.of(rows));
+  }
+
+  /** A query that has a row if some files have one that the others lack, whatever their paths. */
+  Query rowOnlyIn(Set<String> some, Set<String> others) {
+    Query own = contentOf(some);
+    List<Variable> columns =
+        own.outputs().stream().map(value -> new Variable("field", value.type())).toList();
+    Rel rest = new Rel.SetOperation(Rel.SetKind.EXCEPT, List.of(own, contentOf(others)), columns);
+    return new Query(new Rel.Limit(rest, 0, 1), List.of(Logic.TRUE));
+  }
+
+  /** As text, since not every type can be compared. */
+  private Query contentOf(Set<String> tags) {
+    List<Integer> positions =
+        IntStream.range(0, source.columns().size())
+            .filter(i -> !pathColumns.contains(i))
+            .boxed()
+            .toList();
+    List<Variable> fields =
+        positions.stream().map(i -> new Variable("field", source.columns().get(i).type())).toList();
+    var all = new Query(
+        new Rel.Scan(source, fields, positions),
+        fields.stream()
+            .<Term>map(field -> new Term.Special(Expr.Form.CAST, List.of(field), SqlType.TEXT))
+            .toList());
+    return narrow(all, tags);
   }
 
   boolean areReadBy(Rel node) {
@@ -60,17 +107,17 @@ public record NewFiles(
     if (tags.size() == source.files().size()) {
       return query;
     }
-    var some = source.files().stream().filter(file -> tags.contains(tag.apply(file))).toList();
+    var some = withTags(tags);
     return replace(query, files -> files.withFiles(some));
   }
 
-  /** A query with another source in each scan of the files. */
+  /** A query with another source in each scan of the files, or of some of them. */
   public Query replace(Query query, UnaryOperator<ScanSource.Files> change) {
     UnaryOperator<Rel> rule =
         node ->
             node instanceof Rel.Scan scan
                     && scan.source() instanceof ScanSource.Files files
-                    && List.of(source, tagged, listing).contains(files)
+                    && Stream.of(source, tagged, listing).anyMatch(all -> all.withFiles(files.files()).equals(files))
                 ? new Rel.Scan(change.apply(files), scan.variables(), scan.positions())
                 : node;
     return rewrite(query, rule);
@@ -81,13 +128,22 @@ public record NewFiles(
    * same files as a second query does.
    */
   public Query settleLimits(Query statement) {
-    boolean hasAny =
-        SharedQueries.relations(asRelation(statement)).stream()
-            .anyMatch(rel -> Rels.allNodes(rel).stream().anyMatch(this::areLimitedBy));
-    return hasAny
+    return hasNode(statement, this::areLimitedBy)
         ? rewrite(
             statement, node -> areLimitedBy(node) ? Rels.mapInputs(node, this::byPaths) : node)
         : statement;
+  }
+
+  /** The order of a LIMIT without what {@link #settleLimits} added, unless it had none. */
+  static List<Ordering> writtenOrder(Rel.Limit limit) {
+    List<Ordering> all = Rels.order(limit);
+    List<Ordering> own = limit.input() instanceof Rel.Sort sort ? Rels.order(sort.input()) : all;
+    return !own.isEmpty() && Collections.indexOfSubList(all, own) == 0 ? own : all;
+  }
+
+  private static boolean hasNode(Query statement, Predicate<Rel> test) {
+    return SharedQueries.relations(asRelation(statement)).stream()
+        .anyMatch(rel -> Rels.allNodes(rel).stream().anyMatch(test));
   }
 
   private boolean areLimitedBy(Rel node) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.load;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -158,24 +160,27 @@ final class Readings {
         route.grainBelow(level).compareTo(other.grainBelow(other.trail().meeting(route.trail())));
     return needsPartner(meeting)
         && isHeldBackBy(route, other)
-        && (grain < 0 || (grain == 0 && waitsLonger(other, route)));
+        && (grain < 0 || (grain == 0 && waitsLonger(other, route, Influence::waits)));
   }
 
   private static boolean reaches(Route route, List<? extends Term> written) {
     return route.influenceOf(written).has(Trait.OWN_ROWS);
   }
 
-  /** Whether the other waits for its files' time, and a route does so no further. */
+  /** Whether the other waits for its files' time or for a list, and a route does so no further. */
   private static boolean isHeldBackBy(Route route, Route other) {
-    return !waitsLonger(route, other)
-        && ownPathTests(other).values().stream().anyMatch(Influence::waits);
+    return Stream.<Predicate<Influence>>of(Influence::waitsForTime, Influence::waits)
+        .anyMatch(
+            waits ->
+                !waitsLonger(route, other, waits)
+                    && ownPathTests(other).values().stream().anyMatch(waits));
   }
 
-  /** Whether a route tests its files' time in a way that the other does not. */
-  private static boolean waitsLonger(Route route, Route other) {
+  /** Whether a route makes its files wait in a way that the other does not. */
+  private static boolean waitsLonger(Route route, Route other, Predicate<Influence> waits) {
     Map<Term, Influence> tests = ownPathTests(route);
     tests.keySet().removeAll(ownPathTests(other).keySet());
-    return tests.values().stream().anyMatch(Influence::waits);
+    return tests.values().stream().anyMatch(waits);
   }
 
   private static Map<Term, Influence> ownPathTests(Route route) {

@@ -76,6 +76,9 @@ final class Route {
   /** The grain from each level on. */
   private final NavigableMap<Integer, Grain> grains = new TreeMap<>(Map.of(0, Grain.ROWS));
 
+  /** The tests in each WHEN of the conditions that depend on the target. */
+  private final List<Map<Term, Influence>> clauses = new ArrayList<>();
+
   private int level;
 
   Route(Trail trail, NewFiles files) {
@@ -84,7 +87,7 @@ final class Route {
     influences.defineColumns(
         (Rel.Scan) trail.leaf(),
         Influence.of(Trait.OWN_ROWS, Trait.OWN_PATH),
-        Influence.of(Trait.OWN_ROWS, Trait.CONTENT));
+        Influence.of(Trait.OWN_ROWS, Trait.CONTENT, Trait.FIELD));
     for (level = trail.top(); level > 0; level--) {
       noteOuterValues(trail.link(level));
     }
@@ -124,6 +127,45 @@ final class Route {
         .toList();
   }
 
+  /** Whether a whole file that fails a test may pass it in a later run. */
+  boolean waits(Influence test) {
+    return test.waitsForTime() || looksUpPath(test);
+  }
+
+  /** Whether the clauses of a MERGE look a path up in different ways, as if to learn its kind. */
+  boolean sortsByLists() {
+    return clauses.stream()
+            .map(tests -> Set.copyOf(Maps.filterValues(tests, test -> looksUpPath(test) && !test.waitsForTime()).keySet()))
+            .filter(tests -> !tests.isEmpty())
+            .distinct()
+            .count()
+        > 1;
+  }
+
+  /** Whether a test is of what other rows say about a file's path. */
+  private boolean looksUpPath(Influence test) {
+    if (test.has(Trait.CONTENT)
+        || test.has(Trait.TARGET)
+        || !(test.has(Trait.LIST) || test.has(Trait.OTHER_FILES))) {
+      return false;
+    }
+    Influence ties = ties(test);
+    return test.has(Trait.PATH) || (ties.has(Trait.PATH) && !ties.has(Trait.CONTENT));
+  }
+
+  /** A test of a relation that is joined by content can go either way within a file. */
+  Influence withTies(Influence test) {
+    return test.and(ties(test).only(Trait.CONTENT, Trait.FIELD));
+  }
+
+  /** What joins the relations that a test uses. */
+  private Influence ties(Influence test) {
+    return conditions.stream()
+        .flatMap(Condition::influences)
+        .filter(tie -> !tie.has(Trait.TARGET) && !Collections.disjoint(joins(tie), joins(test)))
+        .reduce(Influence.NONE, Influence::and);
+  }
+
   /** The steps by which a value depends on other relations. */
   Set<Integer> joins(Influence value) {
     return value.steps().stream().filter(step -> steps.get(step).joins).collect(toSet());
@@ -150,7 +192,7 @@ final class Route {
       case Rel.Aggregate aggregate -> group(aggregate);
       case Rel.SetOperation set -> combine(set, input);
       case Rel.Window window -> {
-        influences.defineCalls(window);
+        influences.defineCalls(window, true);
         window.calls().forEach(call -> noteGroupValue(call.variable(), call.arguments()));
       }
       case Rel.Expand expand -> {
@@ -205,10 +247,17 @@ final class Route {
   }
 
   private void require(Term condition) {
-    for (Term tests : Logic.conjuncts(Tests.of(Terms.substitute(condition, choices)))) {
-      conditions.add(
-          new Condition(level, tests, Maps.toMap(Tests.in(tests).iterator(), influences::ofWhole)));
+    Term whole = Terms.substitute(condition, choices);
+    for (Term tests : Logic.conjuncts(Tests.of(whole))) {
+      conditions.add(new Condition(level, tests, byTest(tests)));
     }
+    if (influences.of(condition).has(Trait.TARGET)) {
+      Tests.guardsIn(whole).forEach(guard -> clauses.add(byTest(Tests.of(guard))));
+    }
+  }
+
+  private Map<Term, Influence> byTest(Term tests) {
+    return Maps.toMap(Tests.in(tests).iterator(), influences::ofWhole);
   }
 
   private void dropsBy(Influence cause) {
@@ -238,7 +287,7 @@ final class Route {
   }
 
   private void group(Rel.Aggregate aggregate) {
-    influences.defineCalls(aggregate);
+    influences.defineCalls(aggregate, false);
     aggregate.calls().forEach(call -> noteGroupValue(call.variable(), call.arguments()));
     define(aggregate.keys());
     choices.clear();

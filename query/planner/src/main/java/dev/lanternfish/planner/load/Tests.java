@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.load;
 
+import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.expr.Expr.Form;
 import dev.lanternfish.plan.logical.Term;
@@ -28,6 +29,15 @@ final class Tests {
 
   static Stream<Term> in(Term tests) {
     return isJunction(tests) ? tests.arguments().stream().flatMap(Tests::in) : Stream.of(tests);
+  }
+
+  /** The condition of each WHEN in a term. */
+  static Stream<Term> guardsIn(Term term) {
+    List<Term> parts = term.arguments();
+    int whens = Logic.is(term, Form.CASE) ? parts.size() / 2 : 0;
+    return Stream.concat(
+        IntStream.range(0, whens).mapToObj(i -> parts.get(2 * i)),
+        parts.stream().flatMap(Tests::guardsIn));
   }
 
   /** The other tests are taken to pass. */

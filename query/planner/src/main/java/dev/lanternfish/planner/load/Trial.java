@@ -45,16 +45,22 @@ final class Trial {
     CERTAIN,
     /** Those of a file's own path, as if its time had come. */
     TIMELESS,
-    /** Those that reject a row wherever its file lies. */
+    /** The same, as if every list had it too. */
+    LISTLESS,
+    /** Those for which a file waits beside an answer that is not stored. It must pass each. */
+    BESIDE_DRAWS,
+    /** Those that reject a row however long its file waits. */
     CONTENT;
 
     private boolean makes(Influence test) {
       return switch (this) {
         case ALL -> true;
+        case BESIDE_DRAWS -> PATHS.makes(test);
         case PATHS -> test.isOfPath() || !test.has(Trait.CONTENT);
         case OWN_PATH -> PATHS.makes(test) && !test.has(Trait.OTHER_FILES);
         case CERTAIN -> OWN_PATH.makes(test) && !test.has(Trait.DRAW) && !test.has(Trait.UNPINNED);
-        case TIMELESS -> OWN_PATH.makes(test) && !test.waits() && test.exactLevel() == 0;
+        case TIMELESS -> OWN_PATH.makes(test) && !test.waitsForTime() && test.exactLevel() == 0;
+        case LISTLESS -> TIMELESS.makes(test) && !test.has(Trait.LIST);
         case CONTENT -> !test.isOfPath() && !test.has(Trait.ANSWER) && test.exactLevel() == 0;
       };
     }
@@ -71,11 +77,12 @@ final class Trial {
     List<Condition> others = new ArrayList<>();
     Set<Integer> tied = new HashSet<>();
     gates.forEach(gate -> tied.addAll(route.joins(gate.influence())));
-    for (Condition condition : route.conditions()) {
+    for (Condition written : route.conditions()) {
+      Condition condition = kind == Kind.BESIDE_DRAWS ? withoutRelyingOnDraws(written) : written;
       Predicate<Term> made = test -> makes(kind, condition, condition.of(test));
       Term tests = Tests.keeping(condition.tests(), made);
       if (!tests.equals(Logic.TRUE) || Tests.in(condition.tests()).allMatch(made)) {
-        (gates.contains(condition) ? conditions : others)
+        (gates.contains(written) ? conditions : others)
             .add(new Condition(condition.level(), tests, condition.byTest()));
       }
     }
@@ -93,19 +100,45 @@ final class Trial {
     }
   }
 
+  /** Nobody can learn whether such an answer let in a row of a file that otherwise waits. */
+  private Condition withoutRelyingOnDraws(Condition condition) {
+    List<Influence> draws =
+        condition
+            .influences()
+            .filter(test -> test.has(Trait.ANSWER) && test.has(Trait.DRAW) && test.has(Trait.CONTENT))
+            .toList();
+    if (draws.stream().anyMatch(test -> test.waits() && (test.has(Trait.BOUND) || test.has(Trait.LIST)))) {
+      return new Condition(condition.level(), Logic.FALSE, Map.of(Logic.FALSE, Influence.NONE));
+    }
+    List<Term> waiting =
+        Tests.in(condition.tests())
+            .filter(test -> canMake(condition.of(test)) && route.waits(condition.of(test)))
+            .toList();
+    return draws.isEmpty() || waiting.isEmpty()
+        ? condition
+        : new Condition(condition.level(), Logic.and(waiting), condition.byTest());
+  }
+
+  private static boolean judgesRow(Influence test) {
+    return test.has(Trait.CONTENT) && (test.has(Trait.TARGET) || test.has(Trait.ANSWER));
+  }
+
   private boolean makes(Kind kind, Condition condition, Influence test) {
-    // What the target or a model says of a row is final, unless the row's time is still to come.
-    boolean judgesRow =
-        test.has(Trait.CONTENT)
-            && (test.has(Trait.TARGET) || test.has(Trait.ANSWER))
-            && condition.influences().noneMatch(Influence::waits);
+    if (kind == Kind.CONTENT && route.waits(test)) {
+      return false;
+    }
+    // What the target or a model says of a row is final for its kind of file, unless that waits.
+    if (kind == Kind.CONTENT && condition.influences().anyMatch(Trial::judgesRow)) {
+      return kind.makes(test.withoutPath()) && canMake(test);
+    }
+    boolean isFinal = judgesRow(test) && condition.influences().noneMatch(route::waits);
     // Without the tests of content that join them, two relations would make every pair.
     boolean pairs =
         kind == Kind.PATHS
             && test.isOfPath()
             && !test.has(Trait.CONTENT)
             && route.joins(test).size() > 1;
-    return kind.makes(test) && canMake(test) && !judgesRow && !pairs;
+    return kind.makes(test) && canMake(test) && !isFinal && !pairs;
   }
 
   /** A draw for each row cannot be made again, and is a matter of that row. */

@@ -37,7 +37,8 @@ public final class WriteLoads {
           new AdmittedFiles(files.settleLimits(write.query()), files, query -> run(query, files));
       if (admitted.needsAnswers()) {
         // The write buys them, in a job's pieces and by its deadline.
-        decisions.add(() -> only(load, admitted.find()));
+        marks.add(query -> files.replace(query, FileListing::loadingNone));
+        decisions.add(() -> only(load, withFittingHeaders(files, admitted.find())));
       } else {
         Set<String> tags = admitted.find();
         Optional<Load> decided = only(load, tags);
@@ -65,15 +66,12 @@ public final class WriteLoads {
   }
 
   private NewFiles describe(ScanSource.Files source, BoundStatement write) {
-    List<Column> columns = source.columns();
     return new NewFiles(
         source,
         FileListing.tagged(source),
         FileListing.of(source),
         FileListing::tag,
-        Maps.toMap(
-            FileListing.pathColumns(source),
-            i -> new Variable(columns.get(i).name(), columns.get(i).type())),
+        FileListing.pathColumns(source),
         switch (write) {
           case BoundStatement.Rows _ -> null;
           case BoundStatement.Append append -> append.table().source();
@@ -84,6 +82,14 @@ public final class WriteLoads {
 
   private List<List<@Nullable Object>> run(Query query, NewFiles files) {
     return new Queries(scope).collectAside(files.replace(query, FileListing::loadingNone));
+  }
+
+  /** A write that cannot know which files it loads compares no header, so this scan must. */
+  private Set<String> withFittingHeaders(NewFiles files, Set<String> tags) {
+    if (!tags.isEmpty() && files.source().format() == ScanSource.Format.CSV) {
+      var _ = new Queries(scope).collectAside(files.countRows(tags));
+    }
+    return tags;
   }
 
   private Optional<Load> only(Load load, Set<String> tags) {

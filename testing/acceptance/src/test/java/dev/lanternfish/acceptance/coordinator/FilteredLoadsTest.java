@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -113,7 +112,6 @@ class FilteredLoadsTest {
   }
 
   @Test
-  @KnownBug("Z3502")
   void theHeaderOfAFileThatAModelKeepsOutStopsNoLoad() throws Exception {
     loadBesideAnOldHeader("WHERE ai_summarize(right(filename, 9)) <> ai_summarize('trial.csv')");
   }
@@ -248,7 +246,6 @@ class FilteredLoadsTest {
   }
 
   @Test
-  @KnownBug("Z3500")
   void aFileThatSuchAnAnswerAboutItsRowsKeepsOutByItsPathIsNotLost() throws Exception {
     arriveDays(1, 2);
     sql.run("SET model_cache = off");
@@ -361,6 +358,7 @@ class FilteredLoadsTest {
   @ValueSource(
       strings = {
         "n WHERE stage = 'final' OR NOT EXISTS (SELECT FROM n m WHERE m.day = n.day AND m.stage = 'final')",
+        "(SELECT *, rank() OVER (PARTITION BY day ORDER BY stage = 'final' DESC) r FROM n) x WHERE r = 1",
         "(SELECT *, rank() OVER (PARTITION BY day ORDER BY CASE stage WHEN 'final' THEN 1 ELSE 2 END) r FROM n) x WHERE r = 1"
       })
   void aPreferredKindOfFileSupersedesTheOther(String from) throws Exception {
@@ -379,7 +377,6 @@ class FilteredLoadsTest {
   }
 
   @Test
-  @KnownBug("Z3704")
   void aFileWaitsUntilAListSaysThatItIsReady() throws Exception {
     arriveDays(1, 1);
     run(
@@ -388,7 +385,6 @@ class FilteredLoadsTest {
   }
 
   @Test
-  @KnownBug("Z3505")
   void aBacklogIsWorkedThroughHoweverItsContentIsCompared() throws Exception {
     arriveDays(1, 2);
     load("WHERE filename IN (SELECT filename FROM n WHERE id <= ALL (SELECT id FROM n))");
@@ -396,11 +392,111 @@ class FilteredLoadsTest {
   }
 
   @Test
-  @KnownBug("Z3506")
   void aLaterFileOfOnlyDuplicatesCountsAsLoaded() throws Exception {
     arrive("a.csv", "id\n1");
     arrive("b.csv", "id\n1");
     load("WHERE (id, filename) IN (SELECT id, min(filename) FROM n GROUP BY id)");
     assertThat(load("")).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n WHERE (id, filename) IN (SELECT id, min(filename) FROM n GROUP BY id)",
+        "n WHERE filename = (SELECT min(filename) FROM n b WHERE b.id = n.id)",
+        "n WHERE NOT EXISTS (SELECT FROM n b WHERE b.id = n.id AND b.filename < n.filename)",
+        "n JOIN (SELECT id, min(filename) AS filename FROM n GROUP BY id) f USING (id, filename)",
+        "(SELECT *, rank() OVER (PARTITION BY id ORDER BY filename) r FROM n) x WHERE r = 1"
+      })
+  void aLaterFileOfOtherVersionsIsNeitherLostNorLoadedUnasked(String from) throws Exception {
+    String firstCopies = "INSERT INTO t SELECT id FROM " + from;
+    arrive("a.csv", "id,v\n1,1");
+    arrive("b.csv", "id,v\n1,1");
+    run(firstCopies);
+    arrive("c.csv", "id,v\n2,1");
+    arrive("d.csv", "id,v\n2,2");
+    assertFails(sql, over(firstCopies), "0A000").hasMessageContaining("DISTINCT ON");
+    run(firstCopies + " EXCEPT TABLE t");
+    run(firstCopies + " EXCEPT TABLE t");
+    assertThat(load("")).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          n                                           ; day IN (SELECT day FROM days WHERE ready)
+          n                                           ; NOT EXISTS (SELECT FROM days d WHERE d.day = n.day AND NOT ready)
+          n                                           ; day <> (SELECT min(day) FROM days WHERE NOT ready)
+          n                                           ; filename NOT LIKE (SELECT '%day=' || min(day) || '%' FROM days WHERE NOT ready)
+          (SELECT * FROM n JOIN days USING (day))      ; ready
+          (SELECT * FROM n LEFT JOIN days USING (day)) ; ready
+          """)
+  void oneClauseOfAMergeWaitsForAListAndReplaysNoDeletion(String source, String isReady)
+      throws Exception {
+    listDays();
+    arrive("op=add/day=1/a.csv", "id\n1");
+    arrive("op=add/day=2/a.csv", "id\n2");
+    arrive("op=del/day=2/a.csv", "id\n2");
+    String merge =
+        "MERGE INTO t USING %s n ON t.id = n.id WHEN MATCHED AND op = 'del' THEN DELETE WHEN NOT MATCHED AND op <> 'del' AND %s THEN INSERT VALUES (n.id)"
+            .formatted(source, isReady);
+    run(merge);
+    sql.run("UPDATE days SET ready = day < 3");
+    run(merge);
+    run(merge);
+    assertThat(load("")).containsExactly(1, 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT id + (SELECT sum(id) FROM n) FROM n WHERE day IN (SELECT day FROM days WHERE ready)",
+        "INSERT INTO t SELECT id + s FROM n JOIN days USING (day), (SELECT sum(id) s FROM n) x WHERE ready",
+        "MERGE INTO t USING (SELECT * FROM n JOIN days USING (day)) n ON t.id = n.id WHEN MATCHED AND NOT ready THEN DELETE WHEN NOT MATCHED AND ready THEN INSERT VALUES (n.id)",
+        "INSERT INTO t SELECT id FROM n WHERE day < 2 OR ai_summarize('row ' || id) = ''"
+      })
+  void aFileThatMayWaitOrBeUsedUpFailsTheLoad(String statement) throws Exception {
+    listDays();
+    sql.run("SET model_cache = off");
+    arriveDays(1, 1);
+    run(statement);
+    sql.run("DELETE FROM t");
+    arriveDays(2, 2);
+    arrive("day=1/b.csv", "id\n1");
+    assertFails(sql, over(statement), "0A000").hasMessageContaining("day=2/a.csv");
+    assertThat(load("")).containsExactly(1, 2);
+  }
+
+  private void listDays() throws SQLException {
+    sql.run(
+        "DROP TABLE IF EXISTS days; CREATE TABLE days AS SELECT g AS day, g < 2 AS ready FROM generate_series(1, 3) g");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "ai_summarize(day || left(filename, 500) || id) = ''",
+        "ai_summarize('row ' || id) = day::text",
+        "filename LIKE '%.txt' OR ai_summarize('row ' || id) = ''"
+      })
+  void anAnswerThatIsNotStoredMayJudgeRowsWithTheirPaths(String test) throws Exception {
+    arrive("day=2026-01-01/a.csv", "id\n1");
+    sql.run("SET model_cache = off");
+    load("WHERE " + test);
+    assertThat(load("")).isEmpty();
+  }
+
+  @Test
+  void theHeaderOfAFileThatAModelLetsInMustFit() throws Exception {
+    String all = "WHERE ai_summarize(right(filename, 5)) <> ''";
+    arrive("1.csv", "id,a\n1,x");
+    load(all);
+    arrive("2.csv", "id,b\n2,x");
+    assertFails(sql, over("INSERT INTO t SELECT id FROM n " + all), "22P04");
+    arrive("2.csv", "id,a\n2,x");
+    assertThat(load(all)).containsExactly(1, 2);
   }
 }
