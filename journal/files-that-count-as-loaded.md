@@ -10,20 +10,32 @@ Otherwise a file stays new unless a query (`Trial`) shows one of three things:
 
 1. It passes the gates, with the tests of content alone left out. If a gate mixes both, or meets another table by content, some row must really pass.
 2. Or each of its rows fails such a gate wherever the file lies. Without this, a `MERGE` would keep an unchanged file, and later write its old values over newer ones.
-3. Or later files supersede it.
+3. Or other new files supersede it.
+
+Where the same text can mean that a file waits or that it is used up, the load fails with 0A000, and says how to write each (`Doubt`). It fails only once it meets such a file, so a statement that is right for its files goes on.
 
 A trial reads only the listing while that is enough. If a gate needs a window, an aggregate, a set operation, a recursion or an outer value, the statement is run as written up to that node, with each row's files beside it (`Trail`).
 A trial that needs a model runs after the write, on its stored answers. One that could disagree with the write may leave out no file, or the load fails.
 
 Some tests use a path and are still about rows: `row_number() = 1` in a partition, a comparison with the target's matching row, and whatever else the target or a model says of a row.
-The last holds unless its condition also tests the file's *time*, by a date or by an order such as `<`. A file waits for its time, but its kind never changes.
+The last holds unless its condition also has a test that the file *waits* for: of its date or order, or of its path against the clock, a table or a subquery. Any other comparison with constants tests its *kind*, which never changes.
 
-**Superseded files.** If a repeat would let in more files, the first of them is tried beside only those loaded files that are no earlier. If it then passes, it waited for earlier ones, and the loads go forwards through a backlog,
-as they would have had the files come one by one. Otherwise the repeat would go back, and the files that lost are recorded. "Earlier" goes by what the statement ranks: a folder's column, or the number or date that it reads out of a name.
-Sorting the paths is wrong for `f9` and `f10` in one direction, and sorting their numbers in the other.
+**Superseded files.** If a repeat would let in more files, the statement's *picks* say what becomes of them (`Picks`). A pick is a `min`, a `max`, the first key of an order, or a comparison with a rival under `ALL` or `NOT EXISTS`, on the new files.
+It seeks the least or the greatest of a column, through any arithmetic that keeps or reverses the order (`Trends`).
+
+| the picks | the files that lose |
+|---|---|
+| all seek the least file | stay new, as a backlog |
+| all seek the greatest, or a preferred kind | are recorded, if repeats would load them |
+| only choose rows by their own values, or each key's last copy | the same |
+| only choose each key's first file | stay new if the statement reads its target; are recorded if they only repeat loaded rows; fail the load otherwise |
+| disagree, or have no direction | fail the load |
+
+We first found the direction by experiment: put the files in order by what is ranked, and see whether the next one waits for earlier ones. Content had no such order, and a tie-breaker turned it round (Z3505, Z3820 to Z3824).
+We also took all files up to the latest loser for superseded. Running the repeats is exact. 25 cases of `PickedLoadsTest` failed under the old rules.
 
 **Several readings.** A file is recorded if a reading that gives rows lets it in. One that gives the written row nothing is only consulted.
-One that adds values to another's rows records its files too, but for those that the other keeps out only until their time (`Readings`).
+One that adds values to another's rows records its files too, but for those that the other keeps out only until their time (`Readings`). If a table keeps them out, they may wait for ever and be added in every run, so the load fails.
 
 **A wrong guess.** We first took it to be always safe to leave a file new. A tester showed in 25 minutes that it is not: such a file is summed again, or deletes a newer row (Z3620 to Z3627).
 The generated test had asked only that nothing be lost or doubled where days wait. That is why time and kind are told apart, which is a judgement of what the statement means.
@@ -41,7 +53,7 @@ Only the last was built. `ComposedLoadsTest` puts 41 gates among 17 other operat
 
 ## Cost
 
-- A plain condition on a path costs one query over the listing, as before. One that needs content reads the new files once more, or up to three times if it mixes both. Finding superseded files repeats that twice, on fewer files.
+- A plain condition on a path costs one query over the listing, as before. One that needs content reads the new files once more, or up to three times if it mixes both. Finding superseded files takes a query or more for each old snapshot, on about four snapshots at a time.
 - More files stay new: those that are only consulted, such as a file of cancellations under `NOT EXISTS`, which then holds for later loads too; those with no row under `day < 3 OR urgent`; and those whose rows are all rejected below a window that is a gate.
-- A later file of nothing but duplicates, under `day = min(day) OVER (PARTITION BY id)`, now loads in the next run. It cannot be told from a backlog for each tenant.
+- The greatest always supersedes, so `ORDER BY priority DESC LIMIT 1` is no queue. It is written just as the newest snapshot is.
 - A file is loaded whole or not at all. One urgent row records it, and its other rows are then rejected for good.

@@ -8,4 +8,4 @@ Under `filename NOT LIKE '%test%'`, a CSV feed lost one column and later gained 
 
 The write's scans are now told which files it keeps out, and do not compare those. The test was seen to fail first. No tester has tried the fix.
 
-Still open: [Z3502](Z3502-file-that-a-model-keeps-out-stops-loads.md).
+Fixed later: [Z3502](Z3502-file-that-a-model-keeps-out-stops-loads.md).

@@ -8,4 +8,4 @@ Whatever the listing of the files could not judge was taken to let in every file
 
 A file now stays new unless a query proves that it is used up: see [the design](../files-that-count-as-loaded.md). The first test was seen to fail before the fix. No tester has tried it.
 
-Still open: [Z3500](Z3500-unstored-answer-keeps-a-folder-out.md).
+Fixed later: [Z3500](Z3500-unstored-answer-keeps-a-folder-out.md).

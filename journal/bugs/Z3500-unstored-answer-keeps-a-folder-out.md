@@ -1,11 +1,14 @@
 # Z3500. A folder that an unstored answer about its rows keeps out counts as loaded
-Status: open
+Status: fixed
 Found by: the developer who fixed Z3346
-Test: `FilteredLoadsTest.aFileThatSuchAnAnswerAboutItsRowsKeepsOutByItsPathIsNotLost`
+Test: `FilteredLoadsTest.aFileThatSuchAnAnswerAboutItsRowsKeepsOutByItsPathIsNotLost`, `FilteredLoadsTest.aFileThatMayWaitOrBeUsedUpFailsTheLoad`, `FilteredLoadsTest.anAnswerThatIsNotStoredMayJudgeRowsWithTheirPaths`
 
-One comparison uses a path, a row's own values and a model's answer that is not stored: above temperature 0, with `agreement`, or under `model_cache = off`. A file whose rows all fail it is recorded.
+One condition uses a path, a row's own values and a model's answer that is not stored: above temperature 0, with `agreement`, or under `model_cache = off`. A file whose rows all failed it was recorded.
+The query that finds such files ([the design](../files-that-count-as-loaded.md)) would buy every answer again, so it took them to pass.
 
-The query that finds such files ([the design](../files-that-count-as-loaded.md)) would buy every answer again, and might get others. Refusing would take away `ai_filter(filename || body)` at any temperature, which judges rows and is right.
-A fix must carry each row's file through the write itself. That was weighed, and not built.
+If the path's part is one that a file waits for, as in `day < current_date OR ai_filter(...)`, the load now fails with 0A000 when a file depends on such an answer. The first two tests were seen to fail first.
+An answer that only judges a row with its path, as `ai_filter(filename || body)` does, is final as before.
 
-By the code, such answers are also bought twice if a gate needs them, as in `GROUP BY` an answer with `HAVING max(day) < 3`. And a numeric folder that is picked by `=` is taken for a kind, so a second reading whose values are written records it.
+**Cost.** Such a load fails even if the answers would have let the file in, or if its day will never come. Carrying each row's file through the write was weighed, and not built: a rejected file would be asked about in every run, until it passed by chance.
+
+By the code, such answers are still bought twice if a gate needs them, as in `GROUP BY` an answer with `HAVING max(day) < 3`.

@@ -1,9 +1,11 @@
 # Z3502. An old file that a model keeps out stops later loads
-Status: open
+Status: fixed
 Found by: the developer who fixed Z3345
-Test: `FilteredLoadsTest.theHeaderOfAFileThatAModelKeepsOutStopsNoLoad`
+Test: `FilteredLoadsTest.theHeaderOfAFileThatAModelKeepsOutStopsNoLoad`, `FilteredLoadsTest.theHeaderOfAFileThatAModelLetsInMustFit`
 
-This is what remains of [Z3345](Z3345-excluded-file-stops-later-loads.md). If the files that a load keeps out depend on a model's answers, they are known only after its write, whose scan has compared every header.
-The load fails with 22P04, and records nothing.
+This was what remained of [Z3345](Z3345-excluded-file-stops-later-loads.md). If the files that a load keeps out depend on a model's answers, they are known only after its write, whose scan had compared every header.
+The load failed with 22P04.
 
-Finding them first would buy the answers outside a job's pieces and batches. Comparing afterwards would report a renamed column only once its NULLs were paid for. Neither was built.
+Such a write now compares no header. A scan of the files that it records does, before the commit. The first test was seen to fail first. Finding them beforehand would buy the answers outside a job's pieces and batches.
+
+**Cost.** Such a load reads its CSV files once more, and reports a renamed column only after its calls.

@@ -5,4 +5,4 @@ Test: `FilteredLoadsTest.onlyWhatIsRankedTellsWhichFileIsLater`
 
 The fix of Z3623 took the leading `shop` of `ORDER BY shop, ts DESC` for what is ranked, and so saw a backlog. No release did that. A partition's keys no longer count.
 
-The test was written with the fix, and not seen to fail. No tester has tried the fix. Still open: [Z3505](Z3505-direction-of-a-pick-by-content.md).
+The test was written with the fix, and not seen to fail. No tester has tried the fix. Fixed later: [Z3505](Z3505-direction-of-a-pick-by-content.md).

@@ -5,4 +5,4 @@ Test: `FilteredLoadsTest.aPreferredKindOfFileSupersedesTheOther`
 
 The fix of Z3621 took a comparison that ranks nothing for a backlog. No release did that. A backlog now needs a least value or a LIMIT, and a `CASE` that numbers kinds gives no order in time.
 
-The test was written with the fix, and not seen to fail. No tester has tried the fix. Still open: [Z3505](Z3505-direction-of-a-pick-by-content.md).
+The test was written with the fix, and not seen to fail. No tester has tried the fix. Fixed later: [Z3505](Z3505-direction-of-a-pick-by-content.md).

@@ -5,4 +5,4 @@ Test: `FilteredLoadsTest.onlyWhatIsRankedTellsWhichFileIsLater`
 
 Any `max` of content counted as picking the newest, even in `ORDER BY max(ts) LIMIT 1`. Under a LIMIT, only the direction of the order now decides.
 
-The test was written with the fix, and not seen to fail. No tester has tried the fix. Still open: [Z3505](Z3505-direction-of-a-pick-by-content.md).
+The test was written with the fix, and not seen to fail. No tester has tried the fix. Fixed later: [Z3505](Z3505-direction-of-a-pick-by-content.md).

@@ -5,4 +5,4 @@ Test: `FilteredLoadsTest.theNewestClosedFileSupersedesNoOpenOne`
 
 Where content ranks the files, all counted as superseded. Now only those do that the subquery compared.
 
-The test was written with the fix, and not seen to fail. No tester has tried the fix. Still open: [Z3505](Z3505-direction-of-a-pick-by-content.md).
+The test was written with the fix, and not seen to fail. No tester has tried the fix. Fixed later: [Z3505](Z3505-direction-of-a-pick-by-content.md).

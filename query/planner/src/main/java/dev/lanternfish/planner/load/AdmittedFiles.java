@@ -1,30 +1,17 @@
 package dev.lanternfish.planner.load;
 
-import com.google.common.collect.Lists;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.plan.logical.Assignment;
-import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Query;
-import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.load.Influence.Trait;
-import java.util.Collections;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -32,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds which of its new files a bound statement uses up. Where a path can keep rows out, a file
  * stays new unless a query shows that it gives a row, that its rows fail wherever they lie, or that
- * a later file supersedes it. Where the statement can mean either, it fails. See journal/files-that-count-as-loaded.md.
+ * a later file supersedes it. Where the statement can mean either, it fails. See
+ * journal/files-that-count-as-loaded.md.
  */
 public final class AdmittedFiles {
   /** Superseded files are sought among so many times the files that one load takes. */
@@ -135,7 +123,8 @@ public final class AdmittedFiles {
   private Set<String> supersededBy(Set<String> admitted) {
     List<Influence> comparisons =
         readings.giving().stream()
-            .flatMap(route -> new Trial(route, files, Trial.Kind.ALL).influences().map(route::withTies))
+            .flatMap(
+                route -> new Trial(route, files, Trial.Kind.ALL).influences().map(route::withTies))
             .filter(test -> test.has(Trait.OTHER_FILES))
             .toList();
     Picks.Losers losers = Picks.judge(comparisons);
@@ -155,7 +144,13 @@ public final class AdmittedFiles {
       refuseAny(lost, Doubt.DIRECTION);
     }
     // Repeats on all the files would read each as often as there are snapshots.
-    List<String> rest = files.withTags(Sets.intersection(Sets.difference(left, lost), passingAny(Trial.Kind.OWN_PATH))).stream().map(files.tag()).toList();
+    List<String> rest =
+        files
+            .withTags(
+                Sets.intersection(Sets.difference(left, lost), passingAny(Trial.Kind.OWN_PATH)))
+            .stream()
+            .map(files.tag())
+            .toList();
     for (List<String> some : Lists.partition(rest, LOADS_AT_ONCE * admitted.size())) {
       lost.addAll(admittedByRepeats(Set.copyOf(some)));
     }

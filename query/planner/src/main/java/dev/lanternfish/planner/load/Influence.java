@@ -1,13 +1,12 @@
 package dev.lanternfish.planner.load;
 
 import static java.util.stream.Collectors.toSet;
-import java.util.function.UnaryOperator;
-import java.util.function.Predicate;
+
 import com.google.common.collect.Sets;
-import dev.lanternfish.expr.type.Category;
-import dev.lanternfish.plan.logical.Term;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * What a value on a {@link Route} depends on.
@@ -16,8 +15,7 @@ import java.util.Set;
  * @param steps the steps of the route that it needs, by number
  * @param exactLevel up to which level the route must run as written, for the value to be right
  */
-record Influence(
-    Set<Trait> traits, Set<Pick> picks, Set<Integer> steps, int exactLevel) {
+record Influence(Set<Trait> traits, Set<Pick> picks, Set<Integer> steps, int exactLevel) {
   enum Trait {
     /** The route's rows, if only their number. */
     OWN_ROWS,
@@ -149,9 +147,6 @@ record Influence(
   /** Only what it takes to compute the value. */
   Influence needs() {
     return new Influence(
-        has(Trait.OUTER_ROW) ? Set.of(Trait.OUTER_ROW) : Set.of(),
-        Set.of(),
-        steps,
-        exactLevel);
+        has(Trait.OUTER_ROW) ? Set.of(Trait.OUTER_ROW) : Set.of(), Set.of(), steps, exactLevel);
   }
 }

@@ -1,15 +1,10 @@
 package dev.lanternfish.planner.load;
 
-import java.util.function.Supplier;
-import dev.lanternfish.planner.load.Pick.End;
-import dev.lanternfish.expr.type.Category;
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.ImmutableSet;
-import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.EstimateCall;
@@ -23,16 +18,14 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.load.Influence.Trait;
+import dev.lanternfish.planner.load.Pick.End;
 import java.util.Collection;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the {@link Influence} of terms and relations from that of their variables. */
@@ -93,8 +86,8 @@ final class Influences {
   void define(Assignment one) {
     set(one.variable(), of(one.value()));
     if (isGivenByPath(one.value())) {
- givenByPath.add(one.variable());
-}
+      givenByPath.add(one.variable());
+    }
     if (one.value() instanceof Variable same && copyNumbers.contains(same)) {
       copyNumbers.add(one.variable());
     }
@@ -115,7 +108,11 @@ final class Influences {
         yield of(let.body());
       }
       case Term.ModelAnswer call -> {
-        Influence asked = of(call.arguments()).without(Trait.LIST, Trait.BOUND).and(Trends.UNKNOWN).with(Trait.ANSWER);
+        Influence asked =
+            of(call.arguments())
+                .without(Trait.LIST, Trait.BOUND)
+                .and(Trends.UNKNOWN)
+                .with(Trait.ANSWER);
         yield files.isStored(call) ? asked : asked.with(Trait.DRAW);
       }
       case Term.Call call -> ofCall(call);
@@ -167,12 +164,10 @@ final class Influences {
     if (subquery.kind() == Term.Subquery.Kind.ARRAY) {
       all = all.and(Picks.ofRanking(keys(Rels.order(subquery.query())), false));
     }
-    if (of(outer).has(Trait.FIELD)) {
-      return all.mapPicks(Pick::forEachKey).with(Trait.FIELD);
+    if (isGivenByPath(subquery.value()) && !Terms.variables(subquery.value()).isEmpty()) {
+      all = all.mapPicks(Pick::ofFiles);
     }
-    boolean givesPaths =
-        isGivenByPath(subquery.value()) && !Terms.variables(subquery.value()).isEmpty();
-    return givesPaths ? all.mapPicks(Pick::ofFiles) : all;
+    return of(outer).has(Trait.FIELD) ? all.mapPicks(Pick::forEachKey).with(Trait.FIELD) : all;
   }
 
   private Influence ofCall(Term.Call call) {
@@ -321,10 +316,13 @@ final class Influences {
     Influence rows =
         switch (scan.source()) {
           case ScanSource.Files _ ->
-              files.areReadBy(scan) ? Influence.of(Trait.OTHER_FILES, Trait.FIELD) : Influence.of(Trait.LIST);
+              files.areReadBy(scan)
+                  ? Influence.of(Trait.OTHER_FILES, Trait.FIELD)
+                  : Influence.of(Trait.LIST);
           case ScanSource.Table table ->
               Influence.of(table.equals(files.target()) ? Trait.TARGET : Trait.LIST);
-          case ScanSource.Remote _, ScanSource.Coordinator _ -> Influence.of(Trait.UNPINNED, Trait.LIST);
+          case ScanSource.Remote _, ScanSource.Coordinator _ ->
+              Influence.of(Trait.UNPINNED, Trait.LIST);
         };
     defineColumns(scan, rows.asCause(), rows);
     return rows;
@@ -357,9 +355,9 @@ final class Influences {
         reader.columns().stream(),
         (variable, column) -> {
           set(variable, shared.of(column));
-if (shared.isGivenByPath(column)) {
-givenByPath.add(variable);
-}
+          if (shared.isGivenByPath(column)) {
+            givenByPath.add(variable);
+          }
         });
     return rows;
   }
@@ -376,7 +374,7 @@ givenByPath.add(variable);
               call.arguments(),
               call.filter(),
               window.orderBy());
-      Influence value = ofGroup(summary, picks).and(of(window.partitionBy()).only(Trait.FIELD));
+      Influence value = ofGroup(summary, picks);
       if (!call.function().matches("(first|last)_value") && !window.orderBy().isEmpty()) {
         Influence row =
             of(Lists.transform(window.orderBy(), Ordering::value)).and(of(call.arguments()));
@@ -419,7 +417,12 @@ givenByPath.add(variable);
     value = value.and(group.has(Trait.CONTENT) ? group.withoutPath() : group.without(Trait.TIME));
     if (picks && !call.function.matches("bool_or|bool_and|every")) {
       Influence pick = Picks.ofRanking(ranking(call), group.has(Trait.FIELD));
-      value = value.withoutPicks().and(arguments.has(Trait.FIELD) ? pick.mapPicks(Pick::ofRows) : pick);
+      if (group.has(Trait.FIELD) && !group.has(Trait.PATH) && !arguments.has(Trait.FIELD)) {
+        // A test of a path can then only be about the file that was picked.
+        pick = pick.mapPicks(one -> new Pick(one.end(), Pick.Among.COPIES));
+      }
+      value =
+          value.withoutPicks().and(arguments.has(Trait.FIELD) ? pick.mapPicks(Pick::ofRows) : pick);
     }
     boolean keepsOrder = call.function.matches("min|max|avg|(first|last|any)_value");
     return value.asCause().and(keepsOrder ? arguments.trend() : Trends.UNKNOWN);

@@ -1,13 +1,9 @@
 package dev.lanternfish.planner.load;
 
-import dev.lanternfish.planner.algebra.Logic;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.core.expr.Expr;
-import java.util.stream.IntStream;
-import java.util.function.Predicate;
-import java.util.Collections;
 import static java.util.stream.Collectors.toSet;
 
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Ordering;
@@ -15,13 +11,16 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
+import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -55,13 +54,15 @@ public record NewFiles(
   }
 
   boolean isTargetReadBy(Query statement) {
-    return hasNode(statement, node -> node instanceof Rel.Scan scan && scan.source().equals(target));
+    return hasNode(
+        statement, node -> node instanceof Rel.Scan scan && scan.source().equals(target));
   }
 
   public Query countRows(Set<String> tags) {
     Variable rows = new Variable("rows", SqlType.BIGINT);
     var count = new Rel.AggregateValue(rows, "count", List.of(), false, null, List.of());
-    return new Query(new Rel.Aggregate(contentOf(tags).rel(), List.of(), List.of(count)), List.of(rows));
+    return new Query(
+        new Rel.Aggregate(contentOf(tags).rel(), List.of(), List.of(count)), List.of(rows));
   }
 
   /** A query that has a row if some files have one that the others lack, whatever their paths. */
@@ -82,11 +83,12 @@ public record NewFiles(
             .toList();
     List<Variable> fields =
         positions.stream().map(i -> new Variable("field", source.columns().get(i).type())).toList();
-    var all = new Query(
-        new Rel.Scan(source, fields, positions),
-        fields.stream()
-            .<Term>map(field -> new Term.Special(Expr.Form.CAST, List.of(field), SqlType.TEXT))
-            .toList());
+    var all =
+        new Query(
+            new Rel.Scan(source, fields, positions),
+            fields.stream()
+                .<Term>map(field -> new Term.Special(Expr.Form.CAST, List.of(field), SqlType.TEXT))
+                .toList());
     return narrow(all, tags);
   }
 
@@ -117,7 +119,8 @@ public record NewFiles(
         node ->
             node instanceof Rel.Scan scan
                     && scan.source() instanceof ScanSource.Files files
-                    && Stream.of(source, tagged, listing).anyMatch(all -> all.withFiles(files.files()).equals(files))
+                    && Stream.of(source, tagged, listing)
+                        .anyMatch(all -> all.withFiles(files.files()).equals(files))
                 ? new Rel.Scan(change.apply(files), scan.variables(), scan.positions())
                 : node;
     return rewrite(query, rule);

@@ -23,7 +23,8 @@ final class Picks {
   record Key(Influence value, End first) {}
 
   private static final Influence PREFERRED = Influence.of(new Pick(End.GREATEST, Among.FILES));
-  private static final Influence BOTH = PREFERRED.and(Influence.of(new Pick(End.LEAST, Among.FILES)));
+  private static final Influence BOTH =
+      PREFERRED.and(Influence.of(new Pick(End.LEAST, Among.FILES)));
 
   private Picks() {}
 
@@ -92,7 +93,8 @@ final class Picks {
   }
 
   private static boolean isOfRows(Influence test) {
-    return test.has(Trait.CONTENT) && test.has(Trait.FIELD);
+    return test.has(Trait.CONTENT)
+        && (test.has(Trait.FIELD) || test.picks().stream().anyMatch(Pick::isForEachKey));
   }
 
   private static Set<End> ends(Influence all, Predicate<Pick> counts) {

@@ -1,7 +1,5 @@
 package dev.lanternfish.planner.load;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -19,7 +17,9 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A statement's routes from the new files, divided into those that give the target its rows, and

@@ -135,7 +135,11 @@ final class Route {
   /** Whether the clauses of a MERGE look a path up in different ways, as if to learn its kind. */
   boolean sortsByLists() {
     return clauses.stream()
-            .map(tests -> Set.copyOf(Maps.filterValues(tests, test -> looksUpPath(test) && !test.waitsForTime()).keySet()))
+            .map(
+                tests ->
+                    Set.copyOf(
+                        Maps.filterValues(tests, test -> looksUpPath(test) && !test.waitsForTime())
+                            .keySet()))
             .filter(tests -> !tests.isEmpty())
             .distinct()
             .count()

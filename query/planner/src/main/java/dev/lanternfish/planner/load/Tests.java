@@ -1,6 +1,5 @@
 package dev.lanternfish.planner.load;
 
-import java.util.stream.IntStream;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.expr.Expr.Form;
 import dev.lanternfish.plan.logical.Term;
@@ -10,6 +9,7 @@ import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Takes a condition apart into tests that only AND and OR join, so that any can be left out. */

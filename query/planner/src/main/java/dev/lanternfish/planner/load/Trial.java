@@ -105,9 +105,11 @@ final class Trial {
     List<Influence> draws =
         condition
             .influences()
-            .filter(test -> test.has(Trait.ANSWER) && test.has(Trait.DRAW) && test.has(Trait.CONTENT))
+            .filter(
+                test -> test.has(Trait.ANSWER) && test.has(Trait.DRAW) && test.has(Trait.CONTENT))
             .toList();
-    if (draws.stream().anyMatch(test -> test.waits() && (test.has(Trait.BOUND) || test.has(Trait.LIST)))) {
+    if (draws.stream()
+        .anyMatch(test -> test.waits() && (test.has(Trait.BOUND) || test.has(Trait.LIST)))) {
       return new Condition(condition.level(), Logic.FALSE, Map.of(Logic.FALSE, Influence.NONE));
     }
     List<Term> waiting =

@@ -1,14 +1,11 @@
 package dev.lanternfish.engine.query;
 
-import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.ModelSettings;
-import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
-import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.load.AdmittedFiles;
 import dev.lanternfish.planner.load.NewFiles;
 import dev.lanternfish.sql.BoundStatement;

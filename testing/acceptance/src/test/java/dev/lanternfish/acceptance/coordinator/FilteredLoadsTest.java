@@ -404,6 +404,8 @@ class FilteredLoadsTest {
       strings = {
         "n WHERE (id, filename) IN (SELECT id, min(filename) FROM n GROUP BY id)",
         "n WHERE filename = (SELECT min(filename) FROM n b WHERE b.id = n.id)",
+        "n WHERE filename = (SELECT filename FROM n b WHERE b.id = n.id ORDER BY v LIMIT 1)",
+        "n WHERE (id, filename) IN (SELECT DISTINCT ON (id) id, filename FROM n ORDER BY id, v, filename)",
         "n WHERE NOT EXISTS (SELECT FROM n b WHERE b.id = n.id AND b.filename < n.filename)",
         "n JOIN (SELECT id, min(filename) AS filename FROM n GROUP BY id) f USING (id, filename)",
         "(SELECT *, rank() OVER (PARTITION BY id ORDER BY filename) r FROM n) x WHERE r = 1"

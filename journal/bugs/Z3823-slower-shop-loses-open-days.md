@@ -1,0 +1,8 @@
+# Z3823. A load of each shop's newest closed day records a slower shop's open days
+Status: fixed
+Found by: an independent tester (a model), on files and connectors
+Test: `PickedLoadsTest.aSlowerShopKeepsItsOpenDays`, `PickedLoadsTest.aFileThatNoRepeatWouldLoadIsNotSuperseded`
+
+Every file up to the latest loser counted as superseded, whatever its shop. 0.4.0 lost them too. Now just those do that repeats of the statement would load.
+
+The test was seen to fail first. [The design](../files-that-count-as-loaded.md) has the rule and its cost.
