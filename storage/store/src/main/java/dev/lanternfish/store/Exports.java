@@ -20,6 +20,9 @@ public interface Exports {
     /** Has the store begin it, if it has not yet. */
     public abstract String id();
 
+    /** Runs the check just before the one step that makes the file visible. */
+    public abstract void finish(Runnable lastCheck);
+
     /** Stores all that was written, in place of {@link #finish}. Closing then leaves it there. */
     public abstract Token park();
   }

@@ -68,7 +68,12 @@ final class FileUpload extends Exports.Upload {
 
   @Override
   public void finish() {
-    publish((from, to) -> Files.move(from, to, StandardCopyOption.ATOMIC_MOVE));
+    finish(() -> {});
+  }
+
+  @Override
+  public void finish(Runnable lastCheck) {
+    publish((from, to) -> { lastCheck.run(); Files.move(from, to, StandardCopyOption.ATOMIC_MOVE); });
   }
 
   @Override

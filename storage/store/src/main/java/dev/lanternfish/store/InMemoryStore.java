@@ -179,6 +179,12 @@ public class InMemoryStore implements ObjectStore {
       }
 
       @Override
+      public void finish(Runnable lastCheck) {
+        lastCheck.run();
+        finish();
+      }
+
+      @Override
       public void close() {}
     };
   }

@@ -77,8 +77,14 @@ final class S3Upload extends Exports.Upload {
 
   @Override
   public void finish() {
+    finish(() -> {});
+  }
+
+  @Override
+  public void finish(Runnable lastCheck) {
     publish(
         write -> {
+          lastCheck.run();
           if (mayOverwrite) {
             send(write, _ -> {});
           } else if (!S3Store.createOnly(uri(), write, /* mayBeOurs= */ () -> true)) {

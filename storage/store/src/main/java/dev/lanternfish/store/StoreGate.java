@@ -1,5 +1,6 @@
 package dev.lanternfish.store;
 
+import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.HashMultiset;
@@ -137,6 +138,13 @@ final class StoreGate {
   /** Takes in a tiny read that was made elsewhere, so that an idle node knows the best delay. */
   synchronized void noteProbe(long tookNanos) {
     limit.observe(tookNanos, reads.note(0, tookNanos, nanos.getAsLong()), inFlight + 1);
+  }
+
+  /** As {@link #pass}, for a request with a result and of no known size. */
+  <T> T lookUp(Supplier<T> request) {
+    var result = new CompletableFuture<T>();
+    pass(Kind.OTHER, 0, () -> result.complete(request.get()));
+    return result.join();
   }
 
   /** Makes a request on this thread, when its turn comes. */

@@ -281,13 +281,19 @@ public final class Storage implements Scanner, AutoCloseable {
 
   /** Starts a file on this node or on S3, for COPY TO. */
   public Exports.Upload writeFile(String path) {
-    return locations.resolve(path).export();
+    return exportTarget(path).export();
+  }
+
+  private Location exportTarget(String path) {
+    Location file = locations.resolve(path);
+    locationFiles.checkExport(file);
+    return file;
   }
 
   /** The same for a job. */
   public OutsideWrite export(
       String path, Consumer<OutputStream> content, Consumer<String> onUpload) {
-    return new FileExport(locations.resolve(path), content, onUpload);
+    return new FileExport(exportTarget(path), content, onUpload);
   }
 
   /** Removes an upload of such an export, so that nobody can finish it. */

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.audit;
 
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
 import com.google.common.io.Files;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.core.SqlException;
@@ -21,6 +23,9 @@ import org.slf4j.LoggerFactory;
 public final class KeptFiles {
   private static final Logger LOG = LoggerFactory.getLogger(KeptFiles.class);
   private static final String FOLDER = "audit/";
+
+  /** A writer, and since format 3 a number. */
+  private static final Pattern KEY = Pattern.compile(FOLDER + "(-?\\d+)(\\.\\d+)?");
 
   record KeptFile(String key, long writer) {}
 
@@ -51,7 +56,8 @@ public final class KeptFiles {
   List<KeptFile> of(LongPredicate processes) {
     List<KeptFile> files = new ArrayList<>();
     for (ObjectStore.Listed file : store.list(FOLDER)) {
-      if (Longs.tryParse(Files.getNameWithoutExtension(file.key())) instanceof Long writer
+      Matcher key = KEY.matcher(file.key());
+      if (key.matches() && Longs.tryParse(key.group(1)) instanceof Long writer
           && processes.test(writer)) {
         files.add(new KeptFile(file.key(), writer));
       }

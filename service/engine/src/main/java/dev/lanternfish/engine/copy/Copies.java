@@ -90,27 +90,13 @@ public final class Copies {
         return tag(count);
       }
       scope.tracked().noteAction();
-      try (Exports.Upload out = scope.services().storage().writeFile(copy.path())) {
-        long count = encoding.write(rows.columns(), rows.stream().iterator(), out);
-        finish(out);
+      try (var export = new SessionExport(scope, copy.path())) {
+        long count = encoding.write(rows.columns(), rows.stream().iterator(), export.content());
+        export.commit();
         return tag(count);
       }
     } catch (IOException e) {
       throw failure(e);
-    }
-  }
-
-  private static void finish(Exports.Upload file) {
-    // If the store does not even begin the upload, nothing is in doubt.
-    var _ = file.id();
-    try {
-      file.finish();
-    } catch (StoreException e) {
-      throw e.isUnclear()
-          ? new SqlException(
-              SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-              "it is not known whether the file was written: " + e.getMessage())
-          : e;
     }
   }
 

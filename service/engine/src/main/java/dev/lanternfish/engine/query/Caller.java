@@ -117,6 +117,9 @@ public interface Caller extends Submitter {
   /** Throws unless the caller's user may still log in under this catalog. */
   default void checkSession(CatalogView committed) {}
 
+  /** Throws if its client has gone or cancelled. */
+  default void checkNotStopped() {}
+
   void notice(Notice notice);
 
   /** Lets go of the snapshot before a long wait, unless the transaction still needs it. */

@@ -36,6 +36,18 @@ class KeptFilesTest {
   }
 
   @Test
+  void aStrangersFileIsNoCoordinatorsThoughItsNameIsANumber() {
+    for (String key : List.of("audit/20270109.csv", "audit/old/2026.1", "audit/1.2.3")) {
+      store.put(key, new byte[1]);
+    }
+    files.write(KEY, List.of());
+
+    files.write("audit/-8", List.of());
+
+    assertThat(files.of(_ -> true)).containsExactly(new KeptFiles.KeptFile("audit/-8", -8), new KeptFiles.KeptFile(KEY, 7));
+  }
+
+  @Test
   void oneThatWasDeletedAfterTheListingIs() {
     files.write(KEY, List.of());
     files.write(KeptFiles.key(7, 10), List.of());

@@ -62,6 +62,15 @@ public final class ConfinedFiles implements LocationFiles {
     }
   }
 
+  /** Fails unless an export may write this file. */
+  public void checkExport(Location file) {
+    if (confinement.isAmongOwn(file)) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "cannot export to \"%s\", which lies among the cluster's own files".formatted(file.uri()));
+    }
+  }
+
   private static boolean isBucket(String url) {
     return url.startsWith("s3://");
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.outside;
 
+import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
@@ -18,6 +19,12 @@ import java.nio.file.Path;
  * paths in its tables, and could otherwise have nodes read what no grant allows.
  */
 record Confinement(ObjectStore store, NodeEnvironment node) {
+  /** The names at the top of a store. See docs/internals/store.md. */
+  private static final Pattern TOP_NAMES =
+      Pattern.compile(
+          "answers|audit|catalog|checks|job-history|jobs|keeper|outcomes|proxies|restored-.*"
+              + "|retired-answers|store-folder|tables|vector-spaces|views");
+
   /** Fails with 42501 if the file is the cluster's. Returns it with any links followed. */
   Location check(Location file) {
     Location real = checkNew(file);
@@ -41,6 +48,20 @@ record Confinement(ObjectStore store, NodeEnvironment node) {
     }
 
     return Locations.local(path);
+  }
+
+  /** Whether an export would be among the cluster's files. It may lie beside the store's folders. */
+  boolean isAmongOwn(Location file) {
+    Path path = resolved(file.uri());
+    Path root = resolved(store.place().uri(""));
+    return (file.isRemote() == Location.isRemote(store)
+            && path.startsWith(root)
+            && TOP_NAMES.matcher(root.relativize(path).getName(0).toString()).matches())
+        || (!file.isRemote() && node.isOwnFile().test(path));
+  }
+
+  private static Path resolved(String uri) {
+    return uri.startsWith("s3://") ? normalized(uri) : realPath(Locations.localPath(uri));
   }
 
   /** Some S3 services resolve dots and doubled slashes as a file system does. */

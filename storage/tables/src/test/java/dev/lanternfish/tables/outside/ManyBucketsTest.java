@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.outside;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -163,28 +165,38 @@ class ManyBucketsTest {
   }
 
   @Test
-  @KnownBug("Z2030")
   void lookUpsAtABusyBucketAreBoundedToo() throws Exception {
-    int requests = 200;
-    var arrived = new CountDownLatch(requests);
+    int bound = 64;
+    var arrived = new AtomicInteger();
     var busy = new CompletableFuture<Boolean>();
     server.createContext(
         "/stalled",
         exchange -> {
-          arrived.countDown();
+          arrived.incrementAndGet();
           busy.join();
-          HttpHandlers.of(404, new Headers(), "").handle(exchange);
+          HttpHandlers.of(403, new Headers(), "").handle(exchange);
         });
-    try (var locations = new Locations(new InMemoryStore(), settings);
-        var planners = Executors.newVirtualThreadPerTaskExecutor()) {
-      for (int i = 0; i < requests; i++) {
-        var _ = planners.submit(() -> locations.bucket("stalled").stat("file"));
-      }
+    try (var locations = new Locations(new InMemoryStore(), settings)) {
+      ObjectStore bucket = locations.bucket("stalled");
+      List<ThrowingCallable> lookUps =
+          List.of(() -> bucket.stat("file"), () -> bucket.get("file"), () -> bucket.list(""));
+      List<Thread> planners =
+          IntStream.range(0, 200)
+              .mapToObj(i -> lookUps.get(i % lookUps.size()))
+              .map(lookUp -> Thread.startVirtualThread(() -> {var _ = catchThrowable(lookUp);}))
+              .toList();
       try {
-        assertThat(arrived.await(1, TimeUnit.MINUTES)).as("all were sent at once").isFalse();
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> arrived.get() >= bound && planners.stream().noneMatch(planner -> planner.getState() == Thread.State.RUNNABLE));
+        assertThat(arrived).hasValue(bound);
       } finally {
         busy.complete(true);
       }
+      for (Thread planner : planners) {
+        planner.join();
+      }
+      assertThat(arrived).hasValueGreaterThanOrEqualTo(planners.size());
     }
   }
 }

@@ -1,5 +1,14 @@
 package dev.lanternfish.acceptance.catalogs;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.postgresql.PGConnection;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.CompletableFuture;
+import java.util.ArrayList;
+import java.nio.file.Path;
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -38,6 +47,12 @@ class OpenExportsTest {
   private final Set<String> refusedCalls = ConcurrentHashMap.newKeySet();
   private volatile boolean busy = true;
 
+  /** Requests whose query starts so wait until they are released. */
+  private volatile String slowQuery = "none";
+
+  private final CompletableFuture<Void> held = new CompletableFuture<>();
+  private final CompletableFuture<Void> released = new CompletableFuture<>();
+
   private HttpServer bucket;
   private TestCluster cluster;
   private Sql sql;
@@ -46,6 +61,7 @@ class OpenExportsTest {
   void start() throws Exception {
     bucket = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     bucket.createContext("/", this::answer);
+    bucket.setExecutor(Thread::startVirtualThread);
     bucket.start();
     Map<String, String> s3 =
         Map.of(
@@ -60,6 +76,7 @@ class OpenExportsTest {
 
   @AfterEach
   void stop() throws Exception {
+    released.complete(null);
     sql.close();
     cluster.close();
     bucket.stop(0);
@@ -74,6 +91,49 @@ class OpenExportsTest {
     busy = false;
     sql.run("COPY (SELECT 1) TO 's3://out/second'");
     assertThat(finished).containsExactly("second");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"uploads, 57014", "partNumber, 57014", "uploadId, 08007"})
+  void aCancelEndsAStatementThatWaitsForTheBucketAndAbortsItsUpload(String slow, String state)
+      throws Exception {
+    busy = false;
+    slowQuery = slow;
+    var copy = new FutureTask<>(() -> catchThrowable(() -> sql.run("COPY (SELECT 1) TO 's3://out/late'")));
+    Thread.startVirtualThread(copy);
+    held.get();
+
+    sql.connection().unwrap(PGConnection.class).cancelQuery();
+
+    assertThat(copy.get()).hasFieldOrPropertyWithValue("SQLState", state);
+    // The last request is already on its way, so only an abort that overtakes it can stop it.
+    if (!slow.equals("uploadId")) {
+      released.complete(null);
+    }
+    await().until(() -> aborted.contains("late"));
+    assertThat(finished).isEmpty();
+  }
+
+  @Test
+  void noExportReplacesAFileOfTheStore() throws Exception {
+    sql.run("CREATE TABLE t AS SELECT 1 AS i");
+    Path store = cluster.dir().resolve("store");
+    List<Path> targets = new ArrayList<>(List.of(cluster.dir().resolve("cluster.json")));
+    try (var folders = Files.list(store);
+        var files = Files.walk(store.resolve("tables"))) {
+      folders.forEach(folder -> targets.add(folder.resolve("1.1")));
+      files.filter(file -> file.toString().endsWith(".parquet")).forEach(targets::add);
+    }
+    targets.add(Files.createSymbolicLink(cluster.dir().resolve("link"), targets.getLast()));
+
+    for (Path target : targets) {
+      for (String how : List.of("", "SUBMIT JOB export AS ")) {
+        assertThatThrownBy(() -> sql.run(how + "COPY (SELECT 2 AS i) TO '" + target + "' (FORMAT parquet)"), "%s", target)
+            .hasFieldOrPropertyWithValue("SQLState", "42501");
+      }
+    }
+    sql.run("COPY t TO '" + store.resolve("mine.csv") + "'");
+    assertThat(store.resolve("mine.csv")).content().contains("1");
   }
 
   @Test
@@ -105,6 +165,10 @@ class OpenExportsTest {
   private void answer(HttpExchange request) throws IOException {
     String key = request.getRequestURI().getPath().replace("/out/", "");
     request.getRequestBody().transferTo(OutputStream.nullOutputStream());
+    if (String.valueOf(request.getRequestURI().getQuery()).startsWith(slowQuery)
+        && held.complete(null)) {
+      released.join();
+    }
     switch (request.getRequestMethod()) {
       case "PUT" -> {
         byte[] md5 =

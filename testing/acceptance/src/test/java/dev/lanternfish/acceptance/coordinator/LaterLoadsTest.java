@@ -1,5 +1,7 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import com.google.common.base.Splitter;
+import java.util.concurrent.FutureTask;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -473,6 +475,50 @@ class LaterLoadsTest {
     sql.run("DROP JOB raced");
     sql.run(statement);
     assertThat(stored("id")).isEqualTo("1 2 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "%s",
+        "BEGIN; SELECT FROM bound; %s; COMMIT",
+        "BEGIN ISOLATION LEVEL REPEATABLE READ; %s; COMMIT",
+        "SUBMIT JOB early AS %s; WAIT FOR JOB early; DROP JOB early"
+      })
+  void aFileThatArrivesAsALoadBeginsMeetsNoOlderTable(String how) throws Exception {
+    sql.run("CREATE TABLE bound (id bigint)");
+    // Binding these first widens the gap between the snapshot and the listing.
+    for (int file = 0; file < 100; file++) {
+      arrive("other/" + file, "{'id': -1}");
+    }
+    arrive("new/0", "{'id': 0}");
+    String load =
+        how.formatted(
+            "WITH other AS (SELECT id FROM read_json(%s)) INSERT INTO t SELECT id FROM %s JOIN bound USING (id) EXCEPT SELECT id FROM other"
+                .formatted(Sql.literal(drop.resolve("other")), call("json", "new", "")));
+    int files = 40;
+    var producer =
+        new FutureTask<>(
+            () -> {
+              try (Sql other = cluster.connect()) {
+                for (int id = 1; id <= files; id++) {
+                  other.run("INSERT INTO bound VALUES (" + id + ")");
+                  arrive("draft", "{'id': " + id + "}");
+                  Files.move(drop.resolve("draft"), drop.resolve("new/" + id));
+                }
+              }
+              return true;
+            });
+    Thread.startVirtualThread(producer);
+    for (boolean last = false; !last; ) {
+      last = producer.isDone();
+      for (String step : Splitter.on(';').split(load)) {
+        sql.run(step);
+      }
+    }
+
+    assertThat(producer.get()).isTrue();
+    assertThat(stored("id").split(" ")).hasSize(files).doesNotHaveDuplicates();
   }
 
   @Test
