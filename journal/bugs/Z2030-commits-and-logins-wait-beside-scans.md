@@ -1,7 +1,7 @@
 # Z2030. Beside 300 scans of a busy store, logins time out and commits take 22 s
-Status: open
+Status: fixed
 Found by: [a working night](../night-on-many-machines.md) on 64 machines
-Test: `ManyBucketsTest.lookUpsAtABusyBucketAreBoundedToo`; the fixed parts: `ManyBucketsTest.aCrowdOfScansTakesTurnsAtABusyBucket`, `StoreGateTest.requestsWithoutAStatementAreBoundedToo`
+Test: `ManyBucketsTest.lookUpsAtABusyBucketAreBoundedToo`, `ManyBucketsTest.aCrowdOfScansTakesTurnsAtABusyBucket`, `StoreGateTest.requestsWithoutAStatementAreBoundedToo`
 
 Commits came every 2 to 22 s, logins timed out, and no batch was created.
 
@@ -16,4 +16,15 @@ It was tried on one loaded machine, with 8 workers, 300 scans, and a MinIO behin
 
 The third row joins two runs, and the others are one each. Reads of files and lakes passed no gate, though their servers may be the store's. Each bucket now has its own `StoreGate`, and a gate lets 64 requests without a statement through at once. The cost to a lone scan was not measured, the new test of that gate was not seen to fail first, and no tester has tried it.
 
-**Open.** Commits are no faster. Look-ups and listings still pass without limit, which the test shows. A bucket's gate keeps 8 requests open on each node, where the store's keeps 8 in all. The scans of a table, as on that night, were not traced further.
+That left look-ups and listings, which were 342 of the 418 open requests in a new run on a quieter machine. They now pass the bucket's gate too. One run of 70 s each:
+
+| Scans of | Most open requests | Longest commit | Longest login |
+|---|---|---|---|
+| nothing | 5 | 0.4 s | 0.2 s |
+| a table, before and after | 39 and 115 | 4.7 and 5.3 s | 1.5 and 0.8 s |
+| 16 Parquet files, before | 418 | 24 s | 6.9 s |
+| the same, after | 100 | 11 s | 4.2 s |
+
+The queue at the store no longer grows with the number of scans. A commit still takes its dozen turns in it.
+
+**Cost.** Look-ups take turns, so 300 scans advance together: none had ended after 70 s, where 57 had before. A bucket's gate keeps at least 8 requests open on each node, where the store's keeps 8 in all. The night on 64 machines was not repeated.

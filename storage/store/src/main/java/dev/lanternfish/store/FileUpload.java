@@ -73,7 +73,11 @@ final class FileUpload extends Exports.Upload {
 
   @Override
   public void finish(Runnable lastCheck) {
-    publish((from, to) -> { lastCheck.run(); Files.move(from, to, StandardCopyOption.ATOMIC_MOVE); });
+    publish(
+        (from, to) -> {
+          lastCheck.run();
+          Files.move(from, to, StandardCopyOption.ATOMIC_MOVE);
+        });
   }
 
   @Override

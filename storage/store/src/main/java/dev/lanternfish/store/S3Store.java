@@ -109,12 +109,19 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public Optional<byte[]> get(String key) {
-    return ifPresent(key, inTurn(() -> client.getObjectAsBytes(get -> get.bucket(bucket).key(prefix + key)).asByteArrayUnsafe()));
+    return ifPresent(
+        key,
+        inTurn(
+            () ->
+                client
+                    .getObjectAsBytes(get -> get.bucket(bucket).key(prefix + key))
+                    .asByteArrayUnsafe()));
   }
 
   @Override
   public Optional<Listed> stat(String key) {
-    return ifPresent(key, inTurn(() -> client.headObject(head -> head.bucket(bucket).key(prefix + key))))
+    return ifPresent(
+            key, inTurn(() -> client.headObject(head -> head.bucket(bucket).key(prefix + key))))
         .map(head -> new Listed(key, head.contentLength(), head.lastModified(), tag(head.eTag())));
   }
 
@@ -266,21 +273,22 @@ public final class S3Store implements ObjectStore {
     return request(
         "list",
         uri(keyPrefix),
-        inTurn(() ->
-            client
-                .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + keyPrefix))
-                .contents()
-                .stream()
-                .map(
-                    found ->
-                        new Listed(
-                            relative(found.key()),
-                            found.size(),
-                            found.lastModified(),
-                            tag(found.eTag())))
-                // Not every S3 service lists in order.
-                .sorted(Comparator.comparing(Listed::key))
-                .toList()));
+        inTurn(
+            () ->
+                client
+                    .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + keyPrefix))
+                    .contents()
+                    .stream()
+                    .map(
+                        found ->
+                            new Listed(
+                                relative(found.key()),
+                                found.size(),
+                                found.lastModified(),
+                                tag(found.eTag())))
+                    // Not every S3 service lists in order.
+                    .sorted(Comparator.comparing(Listed::key))
+                    .toList()));
   }
 
   /** The same look-up, which first waits for its turn if the bucket is busy. */

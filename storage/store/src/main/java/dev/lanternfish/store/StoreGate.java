@@ -1,6 +1,5 @@
 package dev.lanternfish.store;
 
-import java.util.function.Supplier;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.common.collect.HashMultiset;
@@ -22,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import java.util.function.ObjLongConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,8 +1,5 @@
 package dev.lanternfish.engine.audit;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import com.google.common.io.Files;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -16,6 +13,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongPredicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,7 +56,8 @@ public final class KeptFiles {
     List<KeptFile> files = new ArrayList<>();
     for (ObjectStore.Listed file : store.list(FOLDER)) {
       Matcher key = KEY.matcher(file.key());
-      if (key.matches() && Longs.tryParse(key.group(1)) instanceof Long writer
+      if (key.matches()
+          && Longs.tryParse(key.group(1)) instanceof Long writer
           && processes.test(writer)) {
         files.add(new KeptFile(file.key(), writer));
       }

@@ -1,15 +1,9 @@
 package dev.lanternfish.engine.coordination;
 
-import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
-import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link StoppableCommit} to the catalog. Before the client is told 08007, every coordinator is
@@ -25,12 +19,15 @@ public final class ClientCommit {
   public ClientCommit(
       LostCommits lost, Runnable checkNotStopped, Consumer<CompletableFuture<?>> leave) {
     this.lost = lost;
-    stoppable = new StoppableCommit(checkNotStopped, (end, inDoubt) -> {
-      if (inDoubt) {
-        lost.doubtNextEntry();
-      }
-      leave.accept(end);
-    });
+    stoppable =
+        new StoppableCommit(
+            checkNotStopped,
+            (end, inDoubt) -> {
+              if (inDoubt) {
+                lost.doubtNextEntry();
+              }
+              leave.accept(end);
+            });
   }
 
   /**

@@ -7,7 +7,6 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -56,7 +55,7 @@ public final class StoppableCommit {
     } catch (SqlException reason) {
       SqlException error = stop(reason);
       if (!endsWithin(outcome, GRACE)) {
-leaving.leave(outcome, isUnknown(error));
+        leaving.leave(outcome, isUnknown(error));
         throw error;
       }
     }

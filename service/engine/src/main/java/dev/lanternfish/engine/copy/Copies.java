@@ -18,8 +18,6 @@ import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.UtilityStatement;
-import dev.lanternfish.store.Exports;
-import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.copy.CopyFormat;
 import dev.lanternfish.tables.schema.TableColumn;

@@ -6,7 +6,6 @@ import dev.lanternfish.engine.coordination.StoppableCommit;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.store.Exports;
 import dev.lanternfish.store.StoreException;
-import java.io.IOException;
 import java.io.OutputStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,7 +37,10 @@ final class SessionExport implements AutoCloseable {
   void commit() {
     scope.caller().checkNotStopped();
     committing = true;
-    var _ = new StoppableCommit(scope.caller()::checkNotStopped, (_, _) -> Thread.startVirtualThread(this::abort)).run(this::finish);
+    var _ =
+        new StoppableCommit(
+                scope.caller()::checkNotStopped, (_, _) -> Thread.startVirtualThread(this::abort))
+            .run(this::finish);
   }
 
   private boolean finish(Runnable check) {

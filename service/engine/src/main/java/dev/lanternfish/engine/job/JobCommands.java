@@ -127,7 +127,14 @@ public final class JobCommands {
           SqlState.INVALID_TABLE_DEFINITION,
           "search_path begins with pg_temp, so the job's table would end with this session: name its schema");
     }
-    JobDefinition checked = definition.with(meanings);
+    JobDefinition checked =
+        definition
+            .with(meanings)
+            .afterItsFiles(
+                scope.services(),
+                JobEntry.submitted(name, user, self(), Instant.now()),
+                trial,
+                InstantSource.system());
     JobBookmark.store(name, checked, trial);
     return checked;
   }

@@ -138,6 +138,20 @@ public record JobDefinition(
         ThreadLocalRandom.current().nextLong(SEEDS));
   }
 
+  /**
+   * If its check found new files, moves the trial and this run to a snapshot that is later than
+   * their listing, and checks it there.
+   */
+  JobDefinition afterItsFiles(
+      Services services, JobEntry job, SqlTransaction trial, InstantSource clock) {
+    if (!FileSources.hasNewFiles(files)) {
+      return this;
+    }
+    trial.refresh(services.catalog().snapshot());
+    JobDefinition later = startingOn(trial, clock).copy(read(clock), FileSources.listings(files));
+    return later.with(later.check(services, job, trial));
+  }
+
   /** What a materialized view stores must all be of one snapshot, with the names that it has. */
   boolean movesWhole() {
     return statement() instanceof DataStatement.Materializing;

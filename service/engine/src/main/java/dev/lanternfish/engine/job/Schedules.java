@@ -127,10 +127,9 @@ public final class Schedules {
       if (!isDue(trial.catalog(), due, now) || jobs.runningJobs().size() >= Jobs.MAX_RUNNING) {
         return;
       }
+      Optional<JobEntry> last = trial.catalog().get(JobEntry.KEYSPACE, due.name());
       Start checked = check(due, trial, InstantSource.fixed(now));
       JobDefinition definition = checked.definition();
-
-      Optional<JobEntry> last = trial.catalog().get(JobEntry.KEYSPACE, due.name());
       Edit start =
           catalog -> {
             Optional<Schedule> schedule =
@@ -172,7 +171,11 @@ public final class Schedules {
     JobDefinition template = due.template();
     try {
       JobDefinition definition = template.startingOn(trial, clock);
-      return new Start(run, definition.with(definition.check(services, run, trial)));
+      return new Start(
+          run,
+          definition
+              .with(definition.check(services, run, trial))
+              .afterItsFiles(services, run, trial, clock));
     } catch (RuntimeException | StackOverflowError e) {
       SqlException error = SqlException.from(e);
       if (AssignmentFailure.passes(error)) {

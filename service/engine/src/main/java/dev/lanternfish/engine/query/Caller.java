@@ -122,6 +122,11 @@ public interface Caller extends Submitter {
 
   void notice(Notice notice);
 
+  /** Moves to the newest snapshot, at most once in a statement. False if it must keep its own. */
+  default boolean renewSnapshot() {
+    return false;
+  }
+
   /** Lets go of the snapshot before a long wait, unless the transaction still needs it. */
   default void releaseSnapshot() {}
 

@@ -3,6 +3,7 @@ package dev.lanternfish.engine.query;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
+import com.google.common.collect.Maps;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.Json;
@@ -29,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * The files of a statement's {@code read_} functions. They are found once, for all its bindings.
  */
 public final class FileSources {
+  /** Begins the name of a pin that only says which files an earlier binding found. */
+  private static final String LISTED = "listed ";
+
   /** What a call's files are pinned under. */
   @JsonFormat(shape = JsonFormat.Shape.ARRAY)
   private record Key(String format, String path, Map<String, String> options) {}
@@ -65,12 +69,15 @@ public final class FileSources {
   /** Until a file has shown its columns, those of the target stand in. */
   Relation.Table newFiles(
       String format, String path, Map<String, String> options, Relation.@Nullable Table target) {
+    ScanSource listed = scope.caller().pinnedFiles().remove(LISTED + name(format, path, options));
     ScanSource source =
         pinned(
             format,
             path,
             options,
-            zone -> choose(new Loads.Call(format, path, new TextOptions(options, zone)), target));
+            zone ->
+                choose(
+                    new Loads.Call(format, path, new TextOptions(options, zone)), target, listed));
     List<ColumnDefinition> columns =
         Load.of(source).orElseThrow().columns().stream().map(ColumnDefinition::of).toList();
     if (columns.isEmpty()) {
@@ -84,10 +91,43 @@ public final class FileSources {
     return new Relation.Table(new QualifiedName(null, path), columns, source);
   }
 
-  private ScanSource choose(Loads.Call call, Relation.@Nullable Table target) {
+  private ScanSource choose(
+      Loads.Call call, Relation.@Nullable Table target, @Nullable ScanSource listed) {
+    Loads loads = scope.services().storage().loads();
+    if (listed != null) {
+      return loads.remainder(Load.of(listed).orElseThrow(), call, recordOf(target)).source();
+    }
     List<String> filled =
         target == null ? List.of() : target.columns().stream().map(ColumnDefinition::name).toList();
-    return scope.services().storage().loads().choose(call, recordOf(target), filled).source();
+    return loads.choose(call, recordOf(target), filled).source();
+  }
+
+  /**
+   * Whether a binding found new files. Those may be newer than its tables, so the statement must be
+   * bound again on a later snapshot, with {@link #listings}.
+   */
+  public static boolean hasNewFiles(Map<String, ScanSource> pinned) {
+    return !loads(pinned).isEmpty();
+  }
+
+  /** The pins with which the next binding finds no further new file, and all else afresh. */
+  public static Map<String, ScanSource> listings(Map<String, ScanSource> pinned) {
+    Map<String, ScanSource> listings = new TreeMap<>();
+    Maps.filterValues(pinned, source -> Load.of(source).isPresent())
+        .forEach((name, source) -> listings.put(LISTED + name, source));
+    return listings;
+  }
+
+  /** Readies a session's statement to be bound again, if it {@link #hasNewFiles} and can be. */
+  public boolean renewOtherSources() {
+    Map<String, ScanSource> pinned = scope.caller().pinnedFiles();
+    if (!hasNewFiles(pinned) || !scope.caller().renewSnapshot()) {
+      return false;
+    }
+    Map<String, ScanSource> listings = listings(pinned);
+    pinned.clear();
+    pinned.putAll(listings);
+    return true;
   }
 
   /** A job's pinned sources, less the files that other writers have loaded into its target. */
@@ -139,7 +179,11 @@ public final class FileSources {
 
   /** The calls with {@code only_new} that found files. */
   private List<Load> loads() {
-    return scope.caller().pinnedFiles().values().stream()
+    return loads(scope.caller().pinnedFiles());
+  }
+
+  private static List<Load> loads(Map<String, ScanSource> pinned) {
+    return pinned.values().stream()
         .flatMap(source -> Load.of(source).stream())
         .filter(load -> !load.source().files().isEmpty())
         .toList();
@@ -151,7 +195,10 @@ public final class FileSources {
         .caller()
         .pinnedFiles()
         .computeIfAbsent(
-            new String(Json.write(new Key(format, path, new TreeMap<>(options))), UTF_8),
-            _ -> find.apply(scope.caller().settings().timeZone()));
+            name(format, path, options), _ -> find.apply(scope.caller().settings().timeZone()));
+  }
+
+  private static String name(String format, String path, Map<String, String> options) {
+    return new String(Json.write(new Key(format, path, new TreeMap<>(options))), UTF_8);
   }
 }

@@ -102,6 +102,14 @@ final class Dispatcher {
   }
 
   Result run(StatementScope scope, Statement statement, long maxRows) {
+    try {
+      return dispatch(scope, statement, maxRows);
+    } finally {
+      transaction.snapshot().noteStatementRan();
+    }
+  }
+
+  private Result dispatch(StatementScope scope, Statement statement, long maxRows) {
     if (scope.caller().settings().isOn(Setting.TRANSACTION_READ_ONLY) && writes(statement)) {
       throw new SqlException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change anything in a read-only transaction");

@@ -377,6 +377,11 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   @Override
+  public boolean renewSnapshot() {
+    return transaction.snapshot().renew();
+  }
+
+  @Override
   public Map<String, ScanSource> pinnedFiles() {
     return files;
   }

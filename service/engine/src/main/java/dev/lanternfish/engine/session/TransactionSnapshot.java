@@ -41,6 +41,12 @@ final class TransactionSnapshot {
   /** Whether the running statement has yet to read the store. */
   private boolean stale;
 
+  /** Whether the running statement has called {@link #renew}. */
+  private boolean renewed;
+
+  /** Whether a statement has run on the snapshot, and not just been described. */
+  private boolean used;
+
   /** Whether the snapshot is only the catalog as last read, which a transaction must not keep. */
   private boolean provisional;
 
@@ -61,10 +67,15 @@ final class TransactionSnapshot {
   void startStatement() {
     dropProvisionalSnapshot();
     stale = true;
+    renewed = false;
     newest = null;
     if (work != null) {
       work.startStatement();
     }
+  }
+
+  void noteStatementRan() {
+    used = work != null;
   }
 
   /** Unlike {@link #work}, this never reads the store. */
@@ -87,6 +98,18 @@ final class TransactionSnapshot {
     stale = false;
     session.checkSession(new CatalogView(services.catalog().cached()));
     return work;
+  }
+
+  /** See {@link Caller#renewSnapshot}. */
+  boolean renew() {
+    SqlTransaction current = work();
+    if (renewed || (used && keepsSnapshot())) {
+      return false;
+    }
+    renewed = true;
+    current.refresh(session.newestCatalog());
+    newest = null;
+    return true;
   }
 
   /** See {@link Caller#keptSnapshots}. */
@@ -178,6 +201,7 @@ final class TransactionSnapshot {
     heldRows.shrinkTo(0);
     newest = null;
     provisional = false;
+    used = false;
     if (work != null) {
       work.close();
       work = null;

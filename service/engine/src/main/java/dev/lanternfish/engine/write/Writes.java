@@ -86,6 +86,9 @@ public final class Writes {
       scope.tracked().countRows(rows);
       return new Result.Command(tag(statement).formatted(rows));
     }
+    if (new FileSources(scope).renewOtherSources()) {
+      return run(statement, recheck);
+    }
     WriteLoads loads = new FileSources(scope).loadsOf(write);
     BoundStatement checked =
         recheck == null ? write : recheck.apply(statement, write, table(target(statement, write)));

@@ -44,7 +44,8 @@ class KeptFilesTest {
 
     files.write("audit/-8", List.of());
 
-    assertThat(files.of(_ -> true)).containsExactly(new KeptFiles.KeptFile("audit/-8", -8), new KeptFiles.KeptFile(KEY, 7));
+    assertThat(files.of(_ -> true))
+        .containsExactly(new KeptFiles.KeptFile("audit/-8", -8), new KeptFiles.KeptFile(KEY, 7));
   }
 
   @Test

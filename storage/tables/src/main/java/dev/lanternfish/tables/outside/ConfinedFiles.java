@@ -67,7 +67,8 @@ public final class ConfinedFiles implements LocationFiles {
     if (confinement.isAmongOwn(file)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "cannot export to \"%s\", which lies among the cluster's own files".formatted(file.uri()));
+          "cannot export to \"%s\", which lies among the cluster's own files"
+              .formatted(file.uri()));
     }
   }
 

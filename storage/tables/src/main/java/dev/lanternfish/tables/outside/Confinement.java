@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.outside;
 
-import java.util.regex.Pattern;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 
 /**
  * Keeps a catalog's tables out of the cluster's own files. Whoever writes to a catalog chooses the
@@ -50,7 +50,9 @@ record Confinement(ObjectStore store, NodeEnvironment node) {
     return Locations.local(path);
   }
 
-  /** Whether an export would be among the cluster's files. It may lie beside the store's folders. */
+  /**
+   * Whether an export would be among the cluster's files. It may lie beside the store's folders.
+   */
   boolean isAmongOwn(Location file) {
     Path path = resolved(file.uri());
     Path root = resolved(store.place().uri(""));

@@ -1,8 +1,7 @@
 package dev.lanternfish.tables.outside;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.Headers;
@@ -12,7 +11,6 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.Requester;
 import dev.lanternfish.core.statement.StatementContext;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
@@ -25,11 +23,10 @@ import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -183,12 +180,21 @@ class ManyBucketsTest {
       List<Thread> planners =
           IntStream.range(0, 200)
               .mapToObj(i -> lookUps.get(i % lookUps.size()))
-              .map(lookUp -> Thread.startVirtualThread(() -> {var _ = catchThrowable(lookUp);}))
+              .map(
+                  lookUp ->
+                      Thread.startVirtualThread(
+                          () -> {
+                            var _ = catchThrowable(lookUp);
+                          }))
               .toList();
       try {
         await()
             .atMost(Duration.ofMinutes(1))
-            .until(() -> arrived.get() >= bound && planners.stream().noneMatch(planner -> planner.getState() == Thread.State.RUNNABLE));
+            .until(
+                () ->
+                    arrived.get() >= bound
+                        && planners.stream()
+                            .noneMatch(planner -> planner.getState() == Thread.State.RUNNABLE));
         assertThat(arrived).hasValue(bound);
       } finally {
         busy.complete(true);

@@ -1,17 +1,9 @@
 package dev.lanternfish.acceptance.catalogs;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.postgresql.PGConnection;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.CompletableFuture;
-import java.util.ArrayList;
-import java.nio.file.Path;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -21,17 +13,25 @@ import dev.lanternfish.cli.demo.Sql;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.postgresql.PGConnection;
 
 /**
  * Exports to a bucket that shows no file, and at first gives no clear reply to the last request.
@@ -99,7 +99,8 @@ class OpenExportsTest {
       throws Exception {
     busy = false;
     slowQuery = slow;
-    var copy = new FutureTask<>(() -> catchThrowable(() -> sql.run("COPY (SELECT 1) TO 's3://out/late'")));
+    var copy =
+        new FutureTask<>(() -> catchThrowable(() -> sql.run("COPY (SELECT 1) TO 's3://out/late'")));
     Thread.startVirtualThread(copy);
     held.get();
 
@@ -128,7 +129,10 @@ class OpenExportsTest {
 
     for (Path target : targets) {
       for (String how : List.of("", "SUBMIT JOB export AS ")) {
-        assertThatThrownBy(() -> sql.run(how + "COPY (SELECT 2 AS i) TO '" + target + "' (FORMAT parquet)"), "%s", target)
+        assertThatThrownBy(
+                () -> sql.run(how + "COPY (SELECT 2 AS i) TO '" + target + "' (FORMAT parquet)"),
+                "%s",
+                target)
             .hasFieldOrPropertyWithValue("SQLState", "42501");
       }
     }

@@ -213,7 +213,8 @@ public final class LocalFaults implements FaultCheck.Faults {
       } catch (SQLException e) {
         // One that was just cut off may not have heard from the leader yet.
         if (!"57P03".equals(e.getSQLState())) {
-          throw new IllegalStateException("a running coordinator does not answer: " + e.getMessage(), e);
+          throw new IllegalStateException(
+              "a running coordinator does not answer: " + e.getMessage(), e);
         }
       }
       Thread.sleep(300);
