@@ -3,4 +3,4 @@ Status: fixed
 Found by: an independent tester (a model), on the fixes of calls and batches
 Test: `RealRepliesTest.anAnswerMayQuoteItsRowsTagsAfterAnyThought`
 
-The first fix of [Z3202](Z3202-thought-beside-a-row-with-tags.md) cut at any unopened tag that was not plainly a word in an English sentence, so titles, brackets and Chinese were cut. The tag must now touch the word before it. No release had the bug, and no tester has tried the mend.
+The first fix of [Z3202](Z3202-thought-beside-a-row-with-tags.md) cut at any unopened tag that was not plainly a word in an English sentence, so titles, brackets and Chinese were cut. A narrower rule [failed too](Z3827-quoted-leak-cuts-an-answer.md), so none is left. No release had the bug.

@@ -38,20 +38,8 @@ enum ThoughtMarker {
    * @param end where the text goes on, after any white space
    * @param opened whether an opening marker stands between it and the closing one before
    * @param named whether the text talks about it: in code, in quotes, or as a word in a sentence
-   * @param lead the last few characters before it, since the closing one before
    */
-  record Closing(int end, Place place, boolean opened, boolean named, String lead) {
-    /** With no space between them, in a script that would have one. */
-    boolean followsAWord() {
-      return lead.matches("(?s).*\\w");
-    }
-
-    boolean isCopyOf(Closing other) {
-      return other.lead.endsWith(lead);
-    }
-  }
-
-  private static final int LEAD_LENGTH = 4;
+  record Closing(int end, Place place, boolean opened, boolean named) {}
 
   /**
    * Markdown's code, or text in quotes or in bold. Read from the start, so that a closing quote is
@@ -155,9 +143,8 @@ enum ThoughtMarker {
           quoted.get(found.start())
               || (matchesAt(SENTENCE_IS_OPEN, text, found.start())
                   && matchesAt(SENTENCE_GOES_ON, text, found.end(1)));
-      String lead = text.substring(Math.max(from, found.start() - LEAD_LENGTH), found.start());
       all.add(
-          new Closing(found.end(), place(text, found.start(), found.end(1)), opened, named, lead));
+          new Closing(found.end(), place(text, found.start(), found.end(1)), opened, named));
     }
     return all;
   }

@@ -34,8 +34,7 @@ public final class Thoughts {
       int leadingOpenings,
       int ownLines,
       int afterSentences,
-      List<Closing> closings,
-      boolean closingAskedFor) {}
+      int closings) {}
 
   private final Map<ThoughtMarker, Use> uses;
 
@@ -75,8 +74,7 @@ public final class Thoughts {
                 marker.skipLeading(row, 0) > 0 ? marker.openings(row, 0) : 0,
                 at(Place.OWN_LINE, closings).size(),
                 at(Place.AFTER_SENTENCE, closings).size(),
-                closings,
-                marker.closings(prompt, 0).stream().anyMatch(each -> !each.opened())));
+                closings.size()));
       }
     }
     return uses;
@@ -155,22 +153,7 @@ public final class Thoughts {
     List<Closing> suspects = use.inPrompt() ? unopened : closings;
     int end = keepLast(use.ownLines(), at(Place.OWN_LINE, suspects), start);
     end = keepLast(use.afterSentences(), at(Place.AFTER_SENTENCE, suspects), end);
-    if (rewrite) {
-      return keepLast(use.closings().size(), closings, end);
-    }
-    // Elsewhere, the first ends a thought if it touches a word, and is not opened or copied.
-    if (end == 0 && !use.closingAskedFor() && !closings.isEmpty()) {
-      Closing first = closings.getFirst();
-      if (first.place() == Place.OTHER
-          && !first.opened()
-          && !first.named()
-          && first.followsAWord()
-          && first.end() < text.length()
-          && use.closings().stream().noneMatch(first::isCopyOf)) {
-        return first.end();
-      }
-    }
-    return end;
+    return rewrite ? keepLast(use.closings(), closings, end) : end;
   }
 
   /** The first position from {@code start} after which only so many of the markers are left. */

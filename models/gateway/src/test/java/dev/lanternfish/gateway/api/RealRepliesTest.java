@@ -303,8 +303,6 @@ class RealRepliesTest extends ProviderFixture {
 
     String unspaced = "用户看到了</think>标签。";
     assertThat(values(summarize, answer(summarize, row, unspaced))).containsExactly(unspaced);
-    assertThat(values(summarize, answer(summarize, row, "so be it</think>A tag.")))
-        .containsExactly("A tag.");
 
     Prompt redact = prompt(ModelFunction.REDACT);
     assertThat(values(redact, answer(redact, row, "Hide Ann </think>[NAME] saw </think> twice.")))
@@ -389,18 +387,22 @@ class RealRepliesTest extends ProviderFixture {
         "Last tag: </think>",
         "A closing </think> (a leak) in a reply.",
         "Stray </think> Tag in Replies",
-        "回复中出现了</think>标签。"
+        "回复中出现了</think>标签。",
+        "It leaks text such as \"some thoughts</think>reply\" to customers.",
+        "It fails on \\n</think>\\n when streaming.",
+        "用户反馈API</think>标签泄漏。"
       })
   void anAnswerMayQuoteItsRowsTagsAfterAnyThought(String text) {
     List<byte[]> row = texts("log: <think>a</think> b");
     for (Prompt prompt : List.of(instructed("Rate the tone."), instructed(""), summarize)) {
-      for (String thought : List.of("", "my own chain</think>")) {
+      for (String thought : List.of("", "my own chain.</think>", "my own chain\n</think>\n")) {
         assertThat(values(prompt, answer(prompt, row, thought + text))).containsExactly(text);
       }
     }
   }
 
   @Test
+  @KnownBug("Z3202")
   void aThoughtThatEndsWithinALineIsCutThoughTheRowHasSuchTags() {
     Prompt rate = instructed("Rate the tone.");
     assertThat(
