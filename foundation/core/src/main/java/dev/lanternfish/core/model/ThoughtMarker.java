@@ -143,8 +143,7 @@ enum ThoughtMarker {
           quoted.get(found.start())
               || (matchesAt(SENTENCE_IS_OPEN, text, found.start())
                   && matchesAt(SENTENCE_GOES_ON, text, found.end(1)));
-      all.add(
-          new Closing(found.end(), place(text, found.start(), found.end(1)), opened, named));
+      all.add(new Closing(found.end(), place(text, found.start(), found.end(1)), opened, named));
     }
     return all;
   }

@@ -30,11 +30,7 @@ public final class Thoughts {
 
   /** How a request holds one marker. */
   private record Use(
-      boolean inPrompt,
-      int leadingOpenings,
-      int ownLines,
-      int afterSentences,
-      int closings) {}
+      boolean inPrompt, int leadingOpenings, int ownLines, int afterSentences, int closings) {}
 
   private final Map<ThoughtMarker, Use> uses;
 

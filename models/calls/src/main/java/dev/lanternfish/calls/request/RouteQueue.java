@@ -8,6 +8,7 @@ import com.google.common.collect.Iterables;
 import dev.lanternfish.calls.send.Request;
 import dev.lanternfish.calls.send.Sender;
 import dev.lanternfish.calls.send.Source;
+import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.Health;
@@ -20,6 +21,7 @@ import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.TokenUsage;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -341,11 +343,19 @@ final class RouteQueue
     } else if (others.isEmpty()) {
       billedFailures.forget(call);
       site.failedRows().count(call, first.failure());
-    } else if (others.stream().filter(RouteQueue::isAvailable).findFirst().orElse(null)
+    } else if (others.stream()
+            .filter(RouteQueue::isAvailable)
+            .min(Comparator.comparingLong(RouteQueue::secondsForOneMore))
+            .orElse(null)
         instanceof RouteQueue other) {
       requeue(call);
       other.take(call);
     }
+  }
+
+  /** By its quota of requests, and in whole seconds, so that the price decides among the quick. */
+  private long secondsForOneMore() {
+    return (long) ((calls.queued.size() + 1) * TokenLoad.requestShare(model.gateway().quota()));
   }
 
   /** A held call counts as under way, and so would not be queued as it is. */

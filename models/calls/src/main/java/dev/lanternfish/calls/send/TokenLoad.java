@@ -93,7 +93,7 @@ public record TokenLoad(
   }
 
   /** Never zero, so that turns pass on a gateway with no limit too. */
-  private static double requestShare(Quota quota) {
+  public static double requestShare(Quota quota) {
     return Math.max(
         quota.requestsPerSecond() == Quota.NONE ? 1e-9 : 1.0 / quota.requestsPerSecond(),
         quota.requestsPerMinute() == Quota.NONE ? 0 : 60.0 / quota.requestsPerMinute());

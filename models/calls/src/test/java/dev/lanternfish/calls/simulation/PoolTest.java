@@ -426,6 +426,17 @@ class PoolTest extends Simulated {
     assertThat(List.of(gateway, spare)).allMatch(each -> each.arrivals.size() == 1);
   }
 
+  @Test
+  void secondOpinionsDoNotQueueAtATinyQuotaBesideALargerOne() {
+    limitSpare(new Quota(1, 0, 0, 0));
+    world.control.quotas.put("third", new Allowance(world.time, new Quota(100, 0, 0, 0)));
+    world.control.changed();
+    List<String> texts =
+        IntStream.range(0, 1200).mapToObj(i -> (i % 20 == 0 ? "REFUSED " : "row ") + i).toList();
+    Run job = world.job(texts).with(run -> run.gateways = List.of("main", "spare", "third"));
+    assertThat(job.finish().assertRight().seconds).isLessThan(10);
+  }
+
   private static Run pooled(Run run) {
     run.gateways = List.of("main", "spare");
     run.window = 6000;

@@ -28,6 +28,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -44,6 +45,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -85,6 +87,7 @@ public final class TrackedStatement {
   private volatile @Nullable Supplier<Progress> awaited;
   private volatile Consumer<PlannedQuery> planListener = _ -> {};
   private volatile Supplier<CallStats> batched = () -> CallStats.ZERO;
+  private volatile Function<CallSite, CallStats> batchedAt = _ -> CallStats.ZERO;
   private volatile long rows;
   private volatile boolean acted;
   private volatile CompletableFuture<Boolean> recordKept = CompletableFuture.completedFuture(true);
@@ -326,7 +329,8 @@ public final class TrackedStatement {
   }
 
   /** Adds the bills of a job's batches to its record. Its progress leaves them to the job. */
-  public void recordBatches(Supplier<CallStats> billed) {
+  public void recordBatches(Supplier<CallStats> billed, Function<CallSite, CallStats> bySite) {
+    batchedAt = bySite;
     batched = billed;
   }
 
@@ -480,11 +484,16 @@ public final class TrackedStatement {
   public List<QueryInfo.SiteUsage> sites() {
     // A proxy's samples count as their call site's.
     Map<Object, QueryInfo.SiteUsage> sites = new LinkedHashMap<>();
+    Set<List<Object>> withBatches = new HashSet<>();
     for (Run run : runs.stream().sorted(Comparator.comparing(Run::aside)).toList()) {
       Map<Integer, CallStats> used = run.callsBySite(run.stats().get());
       for (CallSite site : run.plan().plan().callSites()) {
-        if (run.purpose().kind() == Purpose.Kind.SURVEY
-            && used.getOrDefault(site.id(), CallStats.ZERO).calls() == 0) {
+        boolean survey = run.purpose().kind() == Purpose.Kind.SURVEY;
+        CallStats stats = used.getOrDefault(site.id(), CallStats.ZERO);
+        if ((survey || !run.aside()) && withBatches.add(List.of(site.id(), site.model().name()))) {
+          stats = stats.plus(batchedAt.apply(site));
+        }
+        if (survey && stats.calls() == 0) {
           continue;
         }
         ProxyUse.Holder proxy = run.purpose().proxies().get(site.id());
@@ -494,7 +503,7 @@ public final class TrackedStatement {
                 sites.size(),
                 site.function().sqlName(),
                 site.model().name(),
-                used.getOrDefault(site.id(), CallStats.ZERO),
+                stats,
                 proxy == null ? ProxyUse.NONE : proxy.get()),
             QueryInfo.SiteUsage::plus);
       }

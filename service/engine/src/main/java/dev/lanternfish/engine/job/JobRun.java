@@ -99,7 +99,7 @@ final class JobRun {
     tracked =
         new TrackedStatement(
             job.queryId(), job.user(), job.name(), definition.sql(), job.progress());
-    tracked.recordBatches(this::batchedInThisRun);
+    tracked.recordBatches(this::batchedInThisRun, new SiteBills(services.catalog(), job)::of);
     outside =
         new OutsideJobCommit(
             services.catalog(), job, tracked::checkNotCancelled, this::awaitCommit);

@@ -330,7 +330,6 @@ class DeadlinesTest {
   }
 
   @Test
-  @KnownBug("Z1150")
   void callSitesHaveTheBillOfBatches() throws SQLException {
     run("1 hour", SUMMARIES);
 

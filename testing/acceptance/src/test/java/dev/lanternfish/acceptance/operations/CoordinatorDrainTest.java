@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.acceptance.execution.Rig;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cluster.Member.Role;
+import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -121,6 +123,36 @@ class CoordinatorDrainTest {
         assertThat(process.onExit()).succeedsWithin(EARLY);
       }
       assertThatThrownBy(endless::get).cause().hasFieldOrPropertyWithValue("SQLState", "57P01");
+    }
+  }
+
+  @Test
+  @KnownBug(value = "Z1150", intermittent = true)
+  void theHistoryHasABatchThatIsBilledBetweenTwoRuns() throws Exception {
+    int leader = leader();
+    try (FakeModel provider = FakeModel.start(Map.of("batch_median", "1s", "batch_sigma", 0));
+        Sql holder = connect(1 - leader);
+        Sql survivor = connect(leader)) {
+      holder.run(
+          "CREATE GATEWAY batches WITH (url = '%s', requests_per_second = 100, batch = 'on', batch_poll = '50ms')"
+              .formatted(provider.url()));
+      holder.run("CREATE MODEL batched WITH (gateway = 'batches')");
+      holder.run(
+          "SUBMIT JOB billed DEADLINE '1 hour' AS CREATE TABLE billed AS SELECT ai_summarize('t' || i, model => 'batched') FROM generate_series(1, 20) i");
+      awaitValue(
+          survivor, "SELECT sum(requests) FROM system.batches WHERE provider_id IS NOT NULL", "20");
+      try {
+        Rig.signal("STOP", coordinators.get(1 - leader));
+        survivor.run("WAIT FOR JOB billed");
+      } finally {
+        coordinators.get(1 - leader).kill();
+      }
+      survivor.run("DROP JOB billed");
+      survivor.run("DROP MODEL batched; DROP GATEWAY batches");
+
+      assertThat(
+              survivor.number("SELECT sum(calls) FROM system.query_history WHERE job = 'billed'"))
+          .isEqualTo(20);
     }
   }
 
