@@ -1,5 +1,6 @@
 package dev.lanternfish.core;
 
+import org.jspecify.annotations.Nullable;
 import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
 import java.util.concurrent.locks.ReentrantLock;
@@ -12,14 +13,11 @@ public final class LargeStep implements AutoCloseable {
   private static final long LARGE_BYTES = Runtime.getRuntime().maxMemory() / 32;
 
   /** A step may wait for a client or a store, and must not hold the others up for longer. */
-  private static final long LONGEST_TURN_NANOS = Duration.ofSeconds(10).toNanos();
-
-  private static final ReentrantLock TURN = new ReentrantLock(true);
-  private static volatile long turnStartNanos;
+  private static final StepTurns TURNS = new StepTurns(Duration.ofSeconds(10), System::nanoTime);
 
   private final long largeBytes;
   private long nextLook;
-  private boolean hasTurn;
+  private StepTurns.@Nullable Turn turn;
 
   public LargeStep() {
     this(1);
@@ -35,23 +33,10 @@ public final class LargeStep implements AutoCloseable {
   public void expect(long bytes) {
     if (bytes >= nextLook) {
       nextLook = bytes + bytes / 2;
-      awaitTurn();
+      if (turn == null) {
+        turn = TURNS.take();
+      }
       Heap.require(bytes, Long.MAX_VALUE);
-    }
-  }
-
-  private void awaitTurn() {
-    while (!hasTurn) {
-      CancellationCheck.spend(0);
-      if (Thread.currentThread().isInterrupted()) {
-        throw new SqlException(SqlState.QUERY_CANCELED, "the statement has ended");
-      }
-      hasTurn = Uninterruptibles.tryLockUninterruptibly(TURN, Duration.ofMillis(200));
-      if (hasTurn) {
-        turnStartNanos = System.nanoTime();
-      } else if (System.nanoTime() - turnStartNanos > LONGEST_TURN_NANOS) {
-        return;
-      }
     }
   }
 
@@ -59,9 +44,9 @@ public final class LargeStep implements AutoCloseable {
   @Override
   public void close() {
     nextLook = largeBytes;
-    if (hasTurn) {
-      hasTurn = false;
-      TURN.unlock();
+    if (turn != null) {
+      turn.release();
+      turn = null;
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables;
 
+import java.util.Arrays;
+import com.google.common.io.Resources;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
@@ -180,7 +182,6 @@ class LakehouseTest {
   }
 
   @Test
-  @KnownBug("Z3548")
   void zstdIsReadWithALongWindow() throws Exception {
     Python.run(
         directory,
@@ -194,6 +195,46 @@ class LakehouseTest {
             warehouse.read(
                 Warehouse.scanAll(warehouse.files("csv", directory.resolve("long.csv.zst")), null)))
         .hasSize(100_000);
+  }
+
+  @Test
+  void aLongWindowReachesFarBackInAnyFrameAndShowsDamage() throws Exception {
+    Python.run(
+        directory,
+        """
+        import pathlib, random, zstandard
+        random.seed(3548)
+        rows = b''.join(b'%d,%s\\n' % (i, random.randbytes(5000).hex().encode()) for i in range(1000))
+        options = zstandard.ZstdCompressionParameters(window_log=31, enable_ldm=True, write_checksum=True)
+        stream = zstandard.ZstdCompressor(compression_params=options).compressobj()
+        whole = zstandard.compress(b'id,body\\n') + stream.compress(rows * 2) + stream.flush()
+        pathlib.Path('far.csv.zst').write_bytes(whole)
+        pathlib.Path('cut.csv.zst').write_bytes(whole[:-2])""");
+
+    var rows =
+        warehouse.read(
+            Warehouse.scanAll(warehouse.files("csv", directory.resolve("far.csv.zst")), null));
+    assertThat(rows.subList(1000, rows.size())).isEqualTo(rows.subList(0, 1000));
+    assertThatThrownBy(
+            () ->
+                warehouse.read(
+                    Warehouse.scanAll(warehouse.files("csv", directory.resolve("cut.csv.zst")), null)))
+        .hasMessageContaining("damaged or cut off");
+  }
+
+  /** DuckDB 1.5.6 wrote the file with PARQUET_VERSION v2, by the formulas below. */
+  @Test
+  void deltasMayBeWiderThanTheirIntegers() throws Exception {
+    Path file = Path.of(Resources.getResource("duckdb-wide-deltas.parquet").toURI());
+
+    assertThat(warehouse.read(Warehouse.scanAll(warehouse.files("parquet", file), null)))
+        .hasSize(2100)
+        .allSatisfy(
+            row -> {
+              long i = (Long) row.getFirst();
+              long a = i * i * 2654435761L % (1L << 32) + Integer.MIN_VALUE;
+              assertThat(row).containsExactly(i, a, i % 7 > 0 ? a : null, Arrays.asList(a, null));
+            });
   }
 
   @Test

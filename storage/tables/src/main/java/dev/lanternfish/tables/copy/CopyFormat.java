@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.copy;
 
+import org.apache.commons.io.IOUtils;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -120,16 +121,24 @@ public final class CopyFormat {
   /** Reads lazily, and leaves the input open. An error names the line, the column and the cause. */
   public PageSource reader(InputStream input, List<TableColumn> targets) {
     refuse(options, "COPY FROM", "force_quote");
-    Supplier<LinePages> pages =
-        Suppliers.memoize(() -> pages(Unpacking.only(input, options), targets));
     return new PageSource() {
+      private InputStream text = InputStream.nullInputStream();
+      private final Supplier<LinePages> pages =
+          Suppliers.memoize(
+              () -> {
+                text = Unpacking.only(input, options);
+                return pages(text, targets);
+              });
+
       @Override
       public @Nullable SourcePage next() {
         return pages.get().next();
       }
 
       @Override
-      public void close() {}
+      public void close() {
+ IOUtils.closeQuietly(text);
+}
     };
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.io;
 
+import java.util.function.BiFunction;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lanternfish.core.SqlException;
@@ -39,10 +40,10 @@ public final class Locations implements AutoCloseable {
   }
 
   /**
-   * Finds the same files, but opens buckets in another way, and passes each file through a check.
+   * Finds the same files, but opens a bucket for a key in another way, and passes each file through a check.
    */
   public Locations restricted(
-      Function<String, ObjectStore> openBucket, UnaryOperator<Location> check) {
+      BiFunction<String, String, ObjectStore> openBucket, UnaryOperator<Location> check) {
     return new Locations(own, s3, uri -> check.apply(find(uri, openBucket)));
   }
 
@@ -52,14 +53,14 @@ public final class Locations implements AutoCloseable {
     this.s3 = s3;
   }
 
-  private Location find(String uri, Function<String, ObjectStore> openBucket) {
+  private Location find(String uri, BiFunction<String, String, ObjectStore> openBucket) {
     String root = own.uri("");
     if (uri.startsWith(root) && !uri.contains("..")) {
       return new Location(own, uri.substring(root.length()));
     }
     Matcher bucket = S3.matcher(uri);
     if (bucket.matches()) {
-      return new Location(openBucket.apply(bucket.group(1)), bucket.group(2));
+      return new Location(openBucket.apply(bucket.group(1), bucket.group(2)), bucket.group(2));
     }
     return local(localPath(uri));
   }
@@ -79,7 +80,7 @@ public final class Locations implements AutoCloseable {
   }
 
   public Location resolve(String uri) {
-    return resolver == null ? find(uri, this::bucket) : resolver.apply(uri);
+    return resolver == null ? find(uri, (name, _) -> bucket(name)) : resolver.apply(uri);
   }
 
   /** A file whose reads fail if it is no longer the version that was found. */

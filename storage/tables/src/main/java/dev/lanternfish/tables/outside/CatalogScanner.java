@@ -53,9 +53,9 @@ public final class CatalogScanner implements Scanner {
     // It has caches of its own, or a file that another scan had read would skip the check.
     files =
         own.restricted(
-            bucket -> {
+            (bucket, key) -> {
               IcebergSnapshot table = requireNonNull(READING.get());
-              return table.vended() ? vended.open(table, bucket) : own.bucket(bucket);
+              return table.vended() ? vended.open(table, bucket, key) : own.bucket(bucket);
             },
             file -> folders.requireOf(requireNonNull(READING.get()), confinement.check(file)));
     var parquet = new ParquetFiles(files, RangeCache.NONE);

@@ -44,7 +44,7 @@ public final class IcebergTargets {
     files =
         table ->
             own.restricted(
-                bucket -> table.vended() ? vended.open(table, bucket) : own.bucket(bucket),
+                (bucket, key) -> table.vended() ? vended.open(table, bucket, key) : own.bucket(bucket),
                 file -> folders.requireOf(table, confinement.checkNew(file)));
   }
 

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.outside;
 
+import com.google.common.collect.Comparators;
+import java.util.Set;
 import dev.lanternfish.store.S3Settings;
 import java.net.URI;
 import java.time.Duration;
@@ -25,9 +27,29 @@ final class TableConfig implements FileIO, SupportsStorageCredentials {
   /** For keys whose end the catalog does not give. It is the least that Amazon's last. */
   private static final Duration ASSUMED_LIFE = Duration.ofMinutes(15);
 
-  /** The way to a table's files on S3. */
-  record Vended(
+  /** A way to files on S3. */
+  record Grant(
       S3Settings.Keys keys, Instant expires, @Nullable URI endpoint, @Nullable String region) {}
+
+  /**
+   * The ways to a table's files.
+   *
+   * @param own for its location, and for files under none of the prefixes
+   */
+  record Vended(Grant own, Map<String, Grant> byPrefix) {
+    /** The longest that a file has, or the empty one. */
+    String prefixOf(String uri) {
+      return closest(byPrefix.keySet(), uri);
+    }
+
+    Grant at(String prefix) {
+      return byPrefix.getOrDefault(prefix, own);
+    }
+
+    Instant expires() {
+      return byPrefix.values().stream().map(Grant::expires).reduce(own.expires, Comparators::min);
+    }
+  }
 
   private final transient Map<String, String> properties;
   private transient List<StorageCredential> credentials = List.of();
@@ -42,18 +64,36 @@ final class TableConfig implements FileIO, SupportsStorageCredentials {
   }
 
   Optional<Vended> vended(String tableLocation) {
+    Map<String, Grant> byPrefix = new HashMap<>();
+    for (StorageCredential each : credentials) {
+      grant(each.config()).ifPresent(grant -> byPrefix.putIfAbsent(plain(each.prefix()), grant));
+    }
+    return Optional.ofNullable(byPrefix.get(closest(byPrefix.keySet(), tableLocation)))
+        .or(() -> grant(Map.of()))
+        .map(own -> new Vended(own, byPrefix));
+  }
+
+  private static String closest(Set<String> prefixes, String uri) {
+    return prefixes.stream()
+        .filter((plain(uri) + "/")::startsWith)
+        .max(Comparator.comparingInt(String::length))
+        .orElse("");
+  }
+
+  private static String plain(String uri) {
+    return uri.replaceFirst("^s3[an]", "s3");
+  }
+
+  private Optional<Grant> grant(Map<String, String> config) {
     Map<String, String> all = new HashMap<>(properties);
-    credentials.stream()
-        .filter(each -> (tableLocation + "/").startsWith(each.prefix()))
-        .max(Comparator.comparingInt(each -> each.prefix().length()))
-        .ifPresent(closest -> all.putAll(closest.config()));
+    all.putAll(config);
     String id = all.get("s3.access-key-id");
     String secret = all.get("s3.secret-access-key");
     if (id == null || secret == null) {
       return Optional.empty();
     }
     return Optional.of(
-        new Vended(
+        new Grant(
             new S3Settings.Keys(id, secret, all.get("s3.session-token")),
             all.get("s3.session-token-expires-at-ms") instanceof String millis
                 ? Instant.ofEpochMilli(Long.parseLong(millis))

@@ -39,7 +39,7 @@ final class VendedBuckets {
       @Nullable IcebergSnapshot staged) {}
 
   private record Bucket(
-      Table table, String name, @Nullable URI endpoint, @Nullable String region) {}
+      Table table, String prefix, String name, @Nullable URI endpoint, @Nullable String region) {}
 
   private final S3Settings s3;
   private final AsyncLoadingCache<Table, TableConfig.Vended> keys;
@@ -58,32 +58,34 @@ final class VendedBuckets {
             .buildAsync((table, _) -> vend.apply(table));
   }
 
-  ObjectStore open(IcebergSnapshot snapshot, String bucket) {
+  ObjectStore open(IcebergSnapshot snapshot, String bucket, String key) {
     var table =
         new Table(
             snapshot.catalog(),
             snapshot.name(),
             snapshot.metadata().path("location").asText(),
             snapshot.staged() ? snapshot : null);
-    TableConfig.Vended first = current(table);
+    TableConfig.Vended all = current(table);
+    String prefix = all.prefixOf("s3://" + bucket + "/" + key);
+    TableConfig.Grant first = all.at(prefix);
     return clients.get(
-        new Bucket(table, bucket, first.endpoint(), first.region()),
+        new Bucket(table, prefix, bucket, first.endpoint(), first.region()),
         _ ->
             S3Store.onSharedConnections(
-                bucket, s3.withKeys(keysOf(table), first.endpoint(), first.region())));
+                bucket, s3.withKeys(keysOf(table, prefix), first.endpoint(), first.region())));
   }
 
-  private S3Settings.KeySource keysOf(Table table) {
+  private S3Settings.KeySource keysOf(Table table, String prefix) {
     return new S3Settings.KeySource() {
       @Override
       public S3Settings.Keys current() {
-        return VendedBuckets.this.current(table).keys();
+        return VendedBuckets.this.current(table).at(prefix).keys();
       }
 
       @Override
       public void discard(S3Settings.Keys refused) {
         TableConfig.Vended held = VendedBuckets.this.current(table);
-        if (held.keys().equals(refused)) {
+        if (held.at(prefix).keys().equals(refused)) {
           keys.synchronous().asMap().remove(table, held);
         }
       }

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.parquet;
 
+import org.apache.parquet.column.ColumnDescriptor;
 import com.google.common.base.Suppliers;
 import dev.lanternfish.store.Requests;
 import io.airlift.slice.SliceInput;
@@ -56,6 +57,7 @@ final class ChunkPages implements Iterator<Page> {
    */
   ChunkPages(
       ColumnChunkMetadata chunk,
+      ColumnDescriptor column,
       long rows,
       boolean flat,
       ChunkBytes bytes,
@@ -73,7 +75,7 @@ final class ChunkPages implements Iterator<Page> {
                 chunk.getOffsetIndexReference() == null
                     ? Optional.empty()
                     : indexes.get().offsets(chunk, rows));
-    decompressor = new PageDecompressor(chunk, flat, memory);
+    decompressor = new PageDecompressor(chunk, column, flat, memory);
     position = chunk.getStartingPos();
   }
 

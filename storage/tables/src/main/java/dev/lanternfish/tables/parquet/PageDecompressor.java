@@ -1,5 +1,8 @@
 package dev.lanternfish.tables.parquet;
 
+import org.jspecify.annotations.Nullable;
+import java.util.List;
+import org.apache.parquet.column.ColumnDescriptor;
 import com.google.common.hash.Hashing;
 import io.airlift.compress.v3.Decompressor;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
@@ -32,15 +35,19 @@ final class PageDecompressor {
   private static final ParquetDataSourceId UNNAMED = new ParquetDataSourceId("a page");
 
   private final CompressionCodec codec;
+  private final ColumnDescriptor column;
+  private final boolean hasIntegers;
   private final boolean copiesPlainValues;
   private final LocalMemoryContext memory;
 
   /** Holds one page after another, and so stays in the processor's cache. */
   private byte[] reused = new byte[0];
 
-  PageDecompressor(ColumnChunkMetadata chunk, boolean flat, LocalMemoryContext memory) {
+  PageDecompressor(ColumnChunkMetadata chunk, ColumnDescriptor column, boolean flat, LocalMemoryContext memory) {
+    this.column = column;
     this.memory = memory;
     codec = chunk.getCodec().getParquetCompressionCodec();
+    hasIntegers = chunk.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.INT32;
     copiesPlainValues =
         flat
             && chunk.getPrimitiveType().getPrimitiveTypeName()
@@ -85,8 +92,11 @@ final class PageDecompressor {
     if (header.getType() == PageType.DATA_PAGE) {
       DataPageHeader page = header.getData_page_header();
       ParquetEncoding values = encoding(page.getEncoding());
+      Slice data = expand(body, size, isCopiedOut(values));
       return new DataPageV1(
-          expand(body, size, isCopiedOut(values)),
+          hasIntegerDeltas(values) && valuesStart(page, data) instanceof Integer start
+              ? WideDeltas.narrow(data, start)
+              : data,
           page.getNum_values(),
           size,
           OptionalLong.empty(),
@@ -100,7 +110,8 @@ final class PageDecompressor {
     ParquetEncoding values = encoding(page.getEncoding());
     int repetitions = page.getRepetition_levels_byte_length();
     int levels = repetitions + page.getDefinition_levels_byte_length();
-    Slice data = body.slice(levels, body.length() - levels);
+    Slice stored = body.slice(levels, body.length() - levels);
+    Slice data = page.isIs_compressed() ? expand(stored, size - levels, isCopiedOut(values)) : stored;
     return new DataPageV2(
         page.getNum_rows(),
         page.getNum_nulls(),
@@ -108,12 +119,31 @@ final class PageDecompressor {
         body.slice(0, repetitions),
         body.slice(repetitions, levels - repetitions),
         values,
-        page.isIs_compressed() ? expand(data, size - levels, isCopiedOut(values)) : data,
+        hasIntegerDeltas(values) ? WideDeltas.narrow(data, 0) : data,
         size,
         OptionalLong.empty(),
         null,
         false,
         0);
+  }
+
+  private boolean hasIntegerDeltas(ParquetEncoding values) {
+    return hasIntegers && values == ParquetEncoding.DELTA_BINARY_PACKED;
+  }
+
+  /** Null if the levels before the values are of the old kind, which does not give its length. */
+  private @Nullable Integer valuesStart(DataPageHeader page, Slice data) {
+    int start = 0;
+    for (boolean repetitions : List.of(true, false)) {
+      if ((repetitions ? column.getMaxRepetitionLevel() : column.getMaxDefinitionLevel()) > 0) {
+        var kind = repetitions ? page.getRepetition_level_encoding() : page.getDefinition_level_encoding();
+        if (encoding(kind) != ParquetEncoding.RLE) {
+          return null;
+        }
+        start += Integer.BYTES + data.getInt(start);
+      }
+    }
+    return start;
   }
 
   /** The decoders of other encodings may return views of the page. */

@@ -276,6 +276,7 @@ final class ParquetPageSource implements PageSource {
           ColumnChunkMetadata chunk = chunk(group, leaf);
           return new ChunkPages(
               chunk,
+              leaf.getDescriptor(),
               group.rowCount(),
               fields.get(column) instanceof PrimitiveField,
               requireNonNull(chunks.get(chunk)),

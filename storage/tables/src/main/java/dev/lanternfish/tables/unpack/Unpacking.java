@@ -8,7 +8,6 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.workbook.SheetAsCsv;
-import io.airlift.compress.v3.zstd.ZstdInputStream;
 import java.io.BufferedInputStream;
 import java.io.FilterInputStream;
 import java.io.IOException;
@@ -64,7 +63,7 @@ public final class Unpacking {
   private Unpacking() {}
 
   public static Iterator<Part> parts(InputStream input, TextOptions options) {
-    return unpack(new Part("", input), options, 0);
+    return unpack(leftOpen(new Part("", input)), options, 0);
   }
 
   /**
@@ -111,10 +110,14 @@ public final class Unpacking {
                 })));
   }
 
+  private static Part leftOpen(Part part) {
+    return new Part(part.name(), CloseShieldInputStream.wrap(part.text()));
+  }
+
   private static Iterator<Part> unpack(Part packed, TextOptions options, int depth) {
     try {
       InputStream input =
-          new BufferedInputStream(CloseShieldInputStream.wrap(packed.text()), BUFFER_BYTES);
+          new BufferedInputStream(packed.text(), BUFFER_BYTES);
       String head = head(input);
       OTHER_FORMATS.forEach(
           (format, start) -> {
@@ -131,7 +134,7 @@ public final class Unpacking {
       }
       if (head.startsWith(ZIP)) {
         return Iterators.concat(
-            Iterators.transform(new ZipEntries(input), entry -> unpack(entry, options, depth + 1)));
+            Iterators.transform(new ZipEntries(input), entry -> unpack(leftOpen(entry), options, depth + 1)));
       }
       InputStream expanded = expand(input, head);
       return expanded == null
@@ -147,7 +150,7 @@ public final class Unpacking {
       return new GzipCompressorInputStream(input, true);
     }
     if (head.startsWith(ZSTD)) {
-      return new ZstdInputStream(input);
+      return new ZstdText(input);
     }
     if (head.startsWith(XZ)) {
       return new XZInputStream(input, XZ_KIB, new CheckedArrays());

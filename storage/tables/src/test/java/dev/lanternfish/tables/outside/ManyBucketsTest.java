@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.outside;
 
+import org.apache.iceberg.io.StorageCredential;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
@@ -73,7 +75,7 @@ class ManyBucketsTest {
     var buckets =
         new VendedBuckets(settings, _ -> CompletableFuture.completedFuture(keys("vended")));
     List<ObjectStore> inUse =
-        IntStream.range(0, 400).mapToObj(i -> buckets.open(table("t" + i), "lake")).toList();
+        IntStream.range(0, 400).mapToObj(i -> buckets.open(table("t" + i), "lake", "file")).toList();
 
     assertThat(inUse).allMatch(bucket -> bucket.get("file").isPresent());
   }
@@ -96,17 +98,45 @@ class ManyBucketsTest {
             settings,
             _ -> CompletableFuture.completedFuture(keys("key" + vended.incrementAndGet())));
 
-    assertThat(buckets.open(table("t"), bucket).get("file")).isPresent();
-    assertThat(buckets.open(table("t"), bucket).get("file")).isPresent();
+    assertThat(buckets.open(table("t"), bucket, "file").get("file")).isPresent();
+    assertThat(buckets.open(table("t"), bucket, "file").get("file")).isPresent();
     assertThat(vended).hasValue(2);
+  }
+
+  @Test
+  void eachFileIsReadWithTheKeysOfItsPrefix() {
+    var config = new TableConfig(Map.of("s3.endpoint", endpoint.toString(), "s3.secret-access-key", "secret"));
+    List<String> folders = List.of("home/t/", "home/t/inner/", "away/data/");
+    List<StorageCredential> credentials = new ArrayList<>();
+    for (String folder : folders) {
+      String id = "key" + credentials.size();
+      credentials.add(StorageCredential.create("s3://" + folder, Map.of("s3.access-key-id", id)));
+      server.createContext(
+          "/" + folder,
+          HttpHandlers.handleOrElse(
+              request ->
+                  String.valueOf(request.getRequestHeaders().getFirst("Authorization")).contains("=" + id + "/"),
+              HttpHandlers.of(200, new Headers(), ""),
+              HttpHandlers.of(403, new Headers(), "<Error><Code>AccessDenied</Code></Error>")));
+    }
+    config.setCredentials(credentials);
+    var buckets =
+        new VendedBuckets(
+            settings, _ -> CompletableFuture.completedFuture(config.vended("s3://home/t").orElseThrow()));
+
+    for (String folder : folders) {
+      String key = folder.substring("home/".length()) + "file";
+      String bucket = folder.substring(0, "home".length());
+      assertThat(buckets.open(table("t"), bucket, key).get(key)).isPresent();
+    }
   }
 
   private static TableConfig.Vended keys(String id) {
     return new TableConfig.Vended(
-        new S3Settings.Keys(id, "secret", null),
+        new TableConfig.Grant(new S3Settings.Keys(id, "secret", null),
         Instant.now().plus(Duration.ofHours(1)),
         endpoint,
-        null);
+        null), Map.of());
   }
 
   private static IcebergSnapshot table(String name) {

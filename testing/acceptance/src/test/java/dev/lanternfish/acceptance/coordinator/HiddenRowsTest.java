@@ -1,5 +1,9 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import com.google.common.collect.ImmutableListMultimap;
+import java.util.Map;
+import dev.lanternfish.catalog.settings.Setting;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -77,21 +81,40 @@ class HiddenRowsTest {
           "SELECT id FROM lent WHERE ai_filter(name, 'Is it?', agreement => 0.9)",
           "SELECT estimate_share(ai_filter(name, 'Is it?'), error => 0.1) FROM lent");
 
-  private static final List<String> SETTINGS =
-      List.of(
-          "model_error_policy = 'null'",
-          "model_cache = 'only'",
-          "model_cache = 'off'",
-          "model_sub_batch = 1",
-          "max_model_calls = 40",
-          "max_model_tokens = 100000",
-          "max_model_failure_rate = 0",
-          "vector_recall = 0.1",
-          "small_table_rows = 0",
-          "small_table_rows = 15",
-          "client_min_messages = 'debug5'",
-          "timezone = 'Asia/Tokyo'",
-          "default_transaction_isolation = 'repeatable read'");
+  /** Limits of time are long, since a query's time does depend on the hidden rows. */
+  private static final ImmutableListMultimap<Setting, String> SETTINGS =
+      ImmutableListMultimap.<Setting, String>builder()
+          .putAll(Setting.MODEL_ERROR_POLICY, "null")
+          .putAll(Setting.MODEL_CACHE, "only", "off")
+          .putAll(Setting.MODEL_HEDGING, "on")
+          .putAll(Setting.MODEL_SEARCH_ORDER, "plain")
+          .putAll(Setting.MODEL_SUB_BATCH, "1", "65536")
+          .putAll(Setting.MAX_MODEL_CALLS, "0", "40")
+          .putAll(Setting.MAX_MODEL_TOKENS, "0", "100000")
+          .putAll(Setting.MAX_MODEL_COST, "0", "100")
+          .putAll(Setting.MAX_MODEL_FAILURE_RATE, "0", "0.5")
+          .putAll(Setting.VECTOR_RECALL, "0.1")
+          .putAll(Setting.SMALL_TABLE_ROWS, "0", "15", "1000000")
+          .putAll(Setting.STATEMENT_TIMEOUT, "1h")
+          .putAll(Setting.PROGRESS_INTERVAL, "1h")
+          .putAll(Setting.LOCK_TIMEOUT, "1ms")
+          .putAll(Setting.IDLE_IN_TRANSACTION_SESSION_TIMEOUT, "0")
+          .putAll(Setting.JIT, "on")
+          .putAll(Setting.PASSWORD_ENCRYPTION, "scram-sha-256")
+          .putAll(Setting.SEARCH_PATH, "public")
+          .putAll(Setting.QUERY_TAG, "probe")
+          .putAll(Setting.APPLICATION_NAME, "psql")
+          .putAll(Setting.TIME_ZONE, "Asia/Tokyo")
+          .putAll(Setting.CLIENT_ENCODING, "UNICODE")
+          .putAll(Setting.DATE_STYLE, "ISO")
+          .putAll(Setting.INTERVAL_STYLE, "postgres")
+          .putAll(Setting.BYTEA_OUTPUT, "hex")
+          .putAll(Setting.EXTRA_FLOAT_DIGITS, "2")
+          .putAll(Setting.STANDARD_CONFORMING_STRINGS, "on")
+          .putAll(Setting.CLIENT_MIN_MESSAGES, "debug5")
+          .putAll(Setting.DEFAULT_TRANSACTION_ISOLATION, "repeatable read", "read uncommitted")
+          .putAll(Setting.DEFAULT_TRANSACTION_READ_ONLY, "on")
+          .build();
 
   @AutoClose
   private static final TestCluster cluster = TestCluster.startCheckingPasses(2).withModels(5000);
@@ -138,12 +161,30 @@ class HiddenRowsTest {
       view = pick(LAYERS, random).replace("@", "(" + view + ") v");
     }
     String query = QUERIES.get(seed % QUERIES.size());
-    String settings =
-        "SET %s; SET %s".formatted(pick(SETTINGS, random), SETTINGS.get(seed % SETTINGS.size()));
-    ana.run("RESET ALL; SET model_hedging = 'off'; SET progress_interval = 0;" + settings);
-
+    ana.run("RESET ALL; SET model_hedging = 'off'; SET progress_interval = 0");
+    var values = SETTINGS.entries().asList();
+    for (var value : values) {
+      if (random.nextInt(10) == 0) {
+        set(value);
+      }
+    }
+    set(values.get(seed % values.size()));
     // Z3562: the calls about hidden rows are counted.
     assertAllWorldsLookAlike(view, query, view.contains("ai_") ? TIME + "|calls \\d.*" : TIME);
+  }
+
+  private static void set(Map.Entry<Setting, String> value) throws SQLException {
+    ana.run("SET %s = '%s'".formatted(value.getKey().sqlName(), value.getValue()));
+  }
+
+  @Test
+  void everySettingThatAUserCanChangeGetsItsTurn() {
+    assertThat(SETTINGS.keySet())
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.of(Setting.values())
+                .filter(setting -> catchThrowable(setting::requireChangeable) == null)
+                .toList());
+    assertThat(SETTINGS.size()).isLessThanOrEqualTo(SEEDS);
   }
 
   @KnownBug("Z3562")
