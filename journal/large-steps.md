@@ -10,7 +10,7 @@ Most of that memory is taken before a statement is admitted, while its files are
 | One large step at a time, each looking at the heap | Chosen |
 
 A `LargeStep` is told how much it may take. From a thirty-second of the heap, it waits for the node's one turn, and fails with 53200 unless there is room. What earlier steps have built is on the heap by then, so nothing is tracked after the step.
-A step can wait for a client or a store, so after 10 s the others go on without the turn.
+A step can wait for a client or a store, so after 10 s the next takes the turn. At first all went on at once ([Z3940](bugs/Z3940-large-steps-go-at-once.md)).
 
 It guards CSV and JSON records, a CSV file's first lines, xz dictionaries, Parquet footers and lists, arrays, `read_file` and a lake table's properties.
 

@@ -6,3 +6,6 @@ Test: `IcebergCatalogTest.aTableGivesNoFileThatAnotherHasImported`
 [Z3198](Z3198-table-names-a-neighbours-file.md) knows a file's owner by the folder in which it lies. A file that was imported from elsewhere in `locations`, or written under a shared `write.data.path`, has none. Two tables that a catalog lets share one folder are not told apart either.
 
 Refusing such files was tried for [Z2516](Z2516-table-names-any-file.md), and refused sound tables. Reading all tables' manifests would show that two list a file, but not whose it is.
+
+**No rule on files can tell.** In the test, the importer and the follower each list the same path, by the same call. The first must be read and the second refused, and only times that each writer sets tell them apart.
+Asking for a grant on every table that lists the file would need all manifests of the lake for each read, and would let a writer lock a neighbour's readers out. That was not built.

@@ -1,8 +1,12 @@
 # Z3548. Two kinds of sound file are called damaged
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on clients and connectors
-Test: `LakehouseTest.zstdIsReadWithALongWindow`
+Test: `LakehouseTest.zstdIsReadWithALongWindow`, `LakehouseTest.aLongWindowReachesFarBackInAnyFrameAndShowsDamage`, `LakehouseTest.deltasMayBeWiderThanTheirIntegers`
 
-A text file from `zstd --long=27` fails as damaged, since our library's stream does not take so long a window. The tester also saw that error for DuckDB's `PARQUET_VERSION v2` with 32-bit integers that lie far apart. That was not reproduced, since the tests have no DuckDB.
+**`zstd --long`.** Our library's stream takes no window above 8 MB. Such frames now go to zstd-jni, and all others to the old decoder.
+Its window lies outside the heap, so all windows together may fill an eighth of the heap's size. Beyond that a read fails with 53200. That is a new native dependency of 7 MB.
 
-No fix was tried. The first needs another decoder.
+**DuckDB's `PARQUET_VERSION v2`.** Reproduced with DuckDB 1.5.6. It takes the deltas of 32-bit integers without overflow, so they have 33 bits, which Trino's decoder refuses. `WideDeltas` cuts them to 32, which gives the same values.
+Every page of such deltas now has its blocks' headers read twice. That was not measured.
+
+The tests were seen to fail first.

@@ -6,8 +6,8 @@ Test: `ViewColumnsTest.theShownDefinitionOfAColumnThatNamesItsSchemaRuns`
 
 Once the table or its columns have changed, `ShownQuery` gives it an alias, which `public.t.a` does not find. The text failed with 42P01 when it was run. The view itself was right.
 
-Such names now lose their schema (`SchemaPrefixes`). They keep it, and the text still fails, if the query uses the table's name for something else too, since the shorter name could then mean that.
+Such names now lose their schema.
 
 No tester has tried to break the fix yet.
 
-Still open: [Z3197](Z3197-shown-definition-repeats-a-name.md). A shown definition fails if it uses its table's name for something else too.
+Fixed later: [Z3197](Z3197-shown-definition-repeats-a-name.md). A shown definition fails if it uses its table's name for something else too.

@@ -1,9 +1,7 @@
 package dev.lanternfish.core;
 
-import org.jspecify.annotations.Nullable;
-import com.google.common.util.concurrent.Uninterruptibles;
 import java.time.Duration;
-import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Builds something whose size an outside input decides. Large steps take turns, since each of many

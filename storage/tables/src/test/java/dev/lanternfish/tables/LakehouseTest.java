@@ -1,7 +1,5 @@
 package dev.lanternfish.tables;
 
-import java.util.Arrays;
-import com.google.common.io.Resources;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
@@ -9,10 +7,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.io.Resources;
 import com.sun.net.httpserver.HttpServer;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.DirectoryStore;
@@ -24,6 +22,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -218,7 +217,8 @@ class LakehouseTest {
     assertThatThrownBy(
             () ->
                 warehouse.read(
-                    Warehouse.scanAll(warehouse.files("csv", directory.resolve("cut.csv.zst")), null)))
+                    Warehouse.scanAll(
+                        warehouse.files("csv", directory.resolve("cut.csv.zst")), null)))
         .hasMessageContaining("damaged or cut off");
   }
 

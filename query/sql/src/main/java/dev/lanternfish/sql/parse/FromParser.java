@@ -41,18 +41,27 @@ final class FromParser {
   }
 
   private FromItem joins() {
-    FromItem left = primary();
+    int start = tokens.peek().start();
+    FromItem left = noted(start, primary());
     for (int length = 1; tokens.peek().isIn(JOIN_STARTS); length++) {
       tokens.checkChain(length);
-      left = join(left);
+      left = noted(start, join(left));
     }
     return left;
+  }
+
+  private FromItem noted(int start, FromItem item) {
+    tokens.mentions().noteReferences(all -> all.add(item, start, tokens.offset()));
+    return item;
   }
 
   private FromItem join(FromItem left) {
     if (tokens.accept("cross", "join")) {
       return new FromItem.Joined(
-          JoinKind.INNER, left, primary(), new FromItem.On(OperandParser.TRUE));
+          JoinKind.INNER,
+          left,
+          noted(tokens.peek().start(), primary()),
+          new FromItem.On(OperandParser.TRUE));
     }
     boolean natural = tokens.accept("natural");
     JoinKind kind = JoinKind.INNER;
@@ -62,7 +71,8 @@ final class FromParser {
     tokens.accept(kind == JoinKind.INNER ? "inner" : "outer");
     tokens.expect("join");
     if (natural) {
-      return new FromItem.Joined(kind, left, primary(), new FromItem.Natural());
+      return new FromItem.Joined(
+          kind, left, noted(tokens.peek().start(), primary()), new FromItem.Natural());
     }
     FromItem right = item();
     if (tokens.accept("using")) {

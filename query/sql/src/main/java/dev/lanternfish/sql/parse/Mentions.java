@@ -20,6 +20,7 @@ final class Mentions {
 
   private final CallPlaces calls = new CallPlaces();
   private final Wildcards wildcards = new Wildcards();
+  private final TableReferences references = new TableReferences(all);
   private boolean recording;
 
   void record() {
@@ -42,6 +43,16 @@ final class Mentions {
     if (recording) {
       note.accept(wildcards);
     }
+  }
+
+  void noteReferences(Consumer<TableReferences> note) {
+    if (recording) {
+      note.accept(references);
+    }
+  }
+
+  TableReferences references() {
+    return references;
   }
 
   List<Wildcard> wildcards() {

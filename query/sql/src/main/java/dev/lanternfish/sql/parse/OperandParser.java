@@ -160,14 +160,29 @@ final class OperandParser {
   }
 
   private Expression columnName() {
+    int start = tokens.peek().start();
     List<String> parts = new ArrayList<>(List.of(tokens.name()));
-    while (tokens.accept(".")) {
+    int tableEnd = tokens.offset();
+    while (tokens.at(".")) {
+      tableEnd = tokens.offset();
+      tokens.expect(".");
       if (tokens.accept("*")) {
+        noteTable(parts, false, start, tableEnd);
         return new Expression.Star(parts);
       }
       parts.add(tokens.label());
     }
+    noteTable(parts.subList(0, Math.max(1, parts.size() - 1)), parts.size() == 1, start, tableEnd);
     return new Expression.ColumnName(parts);
+  }
+
+  private void noteTable(List<String> name, boolean bare, int start, int end) {
+    String schema = name.size() > 1 ? name.get(name.size() - 2) : null;
+    tokens
+        .mentions()
+        .noteReferences(
+            all ->
+                all.add(new TableReferences.Reference(schema, name.getLast(), bare, start, end)));
   }
 
   private Expression cast() {

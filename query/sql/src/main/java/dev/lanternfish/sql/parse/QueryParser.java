@@ -91,6 +91,7 @@ final class QueryParser {
           With with = with();
           QueryExpression query = queryAfter(with);
           tokens.mentions().endQuery(with, start);
+          tokens.mentions().noteReferences(all -> all.endQuery(query, tokens.offset()));
           return query;
         });
   }
@@ -198,7 +199,9 @@ final class QueryParser {
       return QueryBody.Select.all(name);
     }
     tokens.expect("select");
+    int from = tokens.offset();
     QueryBody.Select select = select();
+    tokens.mentions().noteReferences(all -> all.endSelect(select, from, tokens.offset()));
     tokens.mentions().noteWildcards(all -> all.endSelect(select));
     return select;
   }

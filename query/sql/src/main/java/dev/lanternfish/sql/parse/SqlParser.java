@@ -1,8 +1,6 @@
 package dev.lanternfish.sql.parse;
 
-import dev.lanternfish.sql.Mention;
 import dev.lanternfish.sql.ParsedStatement;
-import dev.lanternfish.sql.Wildcard;
 import dev.lanternfish.sql.statement.Statement;
 import java.util.List;
 import java.util.Set;
@@ -14,15 +12,6 @@ public final class SqlParser {
   /** The statements between the semicolons, leaving out empty ones. */
   public static List<Statement> parse(String sql) {
     return parseScript(sql).stream().map(ParsedStatement::statement).toList();
-  }
-
-  /** The relations that a query names, in the order of its text. */
-  public static List<Mention> mentions(String query) {
-    return StatementParser.parsePlaced(query).mentions();
-  }
-
-  public static List<Wildcard> wildcards(String query) {
-    return StatementParser.parsePlaced(query).wildcards();
   }
 
   /** The names and keywords in a text. */

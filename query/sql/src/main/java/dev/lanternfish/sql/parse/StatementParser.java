@@ -76,14 +76,19 @@ public final class StatementParser {
 
   /** A query, with the places of its relations and calls. */
   public record Placed(
-      QueryExpression query, List<Mention> mentions, List<Wildcard> wildcards, CallPlaces calls) {}
+      QueryExpression query,
+      List<Mention> mentions,
+      List<Wildcard> wildcards,
+      CallPlaces calls,
+      TableReferences references) {}
 
   public static Placed parsePlaced(String sql) {
     StatementParser parser = new StatementParser(sql);
     Mentions mentions = parser.tokens.mentions();
     mentions.record();
     QueryExpression query = parser.toEnd(parser.queries.query());
-    return new Placed(query, mentions.all(), mentions.wildcards(), mentions.calls());
+    return new Placed(
+        query, mentions.all(), mentions.wildcards(), mentions.calls(), mentions.references());
   }
 
   public static int countTokens(String sql) {

@@ -12,8 +12,9 @@ import dev.lanternfish.expr.library.Quoting;
 import dev.lanternfish.sql.Mention;
 import dev.lanternfish.sql.UserCall;
 import dev.lanternfish.sql.Wildcard;
-import dev.lanternfish.sql.parse.SchemaPrefixes;
 import dev.lanternfish.sql.parse.SqlParser;
+import dev.lanternfish.sql.parse.StatementParser;
+import dev.lanternfish.sql.parse.TableReferences;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.QualifiedName;
@@ -43,14 +44,19 @@ final class ShownQuery {
   /** By where it is named, the query's columns of each changed table whose whole row it uses. */
   private final Map<Integer, List<String>> keptWhole = new HashMap<>();
 
+  /** The same for the quoted alias of each changed table. */
+  private final Map<Integer, String> newAliases = new HashMap<>();
+
   private final StatementScope scope;
   private final RelationEntry.View view;
   private final Set<String> words;
+  private final StatementParser.Placed placed;
 
   private ShownQuery(StatementScope scope, RelationEntry.View view) {
     this.scope = scope;
     this.view = view;
     this.words = SqlParser.words(view.sql());
+    this.placed = StatementParser.parsePlaced(view.sql());
   }
 
   /** What takes the place of a part of the text, which may be empty. */
@@ -60,19 +66,20 @@ final class ShownQuery {
     var shown = new ShownQuery(scope, view);
     List<Edit> edits = new ArrayList<>();
     Set<Edit> aliases = new LinkedHashSet<>();
-    for (Mention mention : SqlParser.mentions(view.sql())) {
+    for (Mention mention : shown.placed.mentions()) {
       if (shown.relation(mention).orElse(null) instanceof String now) {
         edits.add(new Edit(mention.start(), mention.sampleEnd(), now));
-        // An alias has no schema.
-        SchemaPrefixes.of(view.sql(), mention)
-            .forEach(prefix -> edits.add(new Edit(prefix.start(), prefix.end(), "")));
+        if (!shown.editReferences(mention, edits)) {
+          return shown.asComment();
+        }
       }
     }
     if (!shown.keptWhole.isEmpty()) {
-      for (Wildcard wildcard : SqlParser.wildcards(view.sql())) {
+      for (Wildcard wildcard : shown.placed.wildcards()) {
         if (wildcard.tables().isEmpty()) {
-          return (CANNOT_BE_SHOWN + "\n" + view.sql()).replaceAll("(?m)^", "-- ");
+          return shown.asComment();
         }
+        edits.removeIf(edit -> edit.start() == wildcard.start() && edit.end() > edit.start());
         edits.add(new Edit(wildcard.start(), wildcard.end(), shown.spelledOut(wildcard)));
       }
     }
@@ -92,6 +99,49 @@ final class ShownQuery {
     }
     appendApart(text, view.sql().substring(copied));
     return text.toString();
+  }
+
+  private String asComment() {
+    return (CANNOT_BE_SHOWN + "\n" + view.sql()).replaceAll("(?m)^", "-- ");
+  }
+
+  /** False if a name that would have to change may be either a column or the whole row. */
+  private boolean editReferences(Mention table, List<Edit> edits) {
+    TableReferences.Uses uses = usesOf(table);
+    String alias = Quoting.identifier(aliasOf(table));
+    newAliases.put(table.start(), alias);
+    for (TableReferences.Reference use : uses.references()) {
+      if (use.bare()) {
+        if (uses.needsSchema() && dependency(table.name()).orElseThrow().wholeRow()) {
+          return false;
+        }
+      } else if (use.schema() != null || uses.needsSchema()) {
+        edits.add(new Edit(use.start(), use.end(), alias));
+      }
+    }
+    return true;
+  }
+
+  private TableReferences.Uses usesOf(Mention table) {
+    return placed
+        .references()
+        .of(
+            table,
+            name ->
+                name.schema() != null
+                    ? name.schema()
+                    : dependency(name).map(on -> on.target().schema()).orElse(null));
+  }
+
+  /** That of a changed table. An alias has no schema to tell it from a namesake. */
+  private String aliasOf(Mention table) {
+    if (!usesOf(table).needsSchema()) {
+      return table.alias().name();
+    }
+    return Stream.iterate("table_" + (placed.mentions().indexOf(table) + 1), name -> name + "_")
+        .filter(name -> !words.contains(name))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** A quoted name needs no space around it, but what replaces it may. */
@@ -131,10 +181,11 @@ final class ShownQuery {
   }
 
   private Optional<String> relation(Mention mention) {
-    return view.dependencies().stream()
-        .filter(on -> on.written().equals(mention.name()))
-        .findFirst()
-        .flatMap(on -> relation(mention, on));
+    return dependency(mention.name()).flatMap(on -> relation(mention, on));
+  }
+
+  private Optional<Dependency> dependency(QualifiedName written) {
+    return view.dependencies().stream().filter(on -> on.written().equals(written)).findFirst();
   }
 
   private Optional<String> relation(Mention mention, Dependency on) {
@@ -155,9 +206,8 @@ final class ShownQuery {
       return Optional.empty();
     }
     String alias = view.sql().substring(mention.end(), mention.aliasEnd()).strip();
-    if (alias.isEmpty()
-        && (columns.isPresent() || !mention.name().name().equals(on.target().name()))) {
-      alias = "AS " + Quoting.identifier(mention.name().name());
+    if (alias.isEmpty() && (columns.isPresent() || !aliasOf(mention).equals(on.target().name()))) {
+      alias = "AS " + Quoting.identifier(aliasOf(mention));
     }
     String item =
         columns.isPresent()
@@ -189,7 +239,7 @@ final class ShownQuery {
             .limit(width)
             .map(Quoting::identifier)
             .collect(joining(", "));
-    String alias = mention.alias().name();
+    String alias = aliasOf(mention);
     String item = spaced("%s AS %s (%s)".formatted(table, Quoting.identifier(alias), list), sample);
     return mention.kind() == Mention.Kind.TABLE_QUERY
         ? "SELECT " + columnsOf(new Wildcard.Table(alias, mention)) + " FROM " + item
@@ -201,11 +251,20 @@ final class ShownQuery {
   }
 
   private String columnsOf(Wildcard.Table table) {
-    String prefix = Quoting.identifier(table.alias()) + ".";
+    String prefix = qualifierOf(table) + ".";
     return table.mention() != null
             && keptWhole.get(table.mention().start()) instanceof List<String> names
         ? names.stream().map(name -> prefix + Quoting.identifier(name)).collect(joining(", "))
         : prefix + "*";
+  }
+
+  private String qualifierOf(Wildcard.Table table) {
+    if (table.mention() instanceof Mention mention && usesOf(mention).needsSchema()) {
+      return newAliases.getOrDefault(
+          mention.start(),
+          quoted(dependency(mention.name()).map(Dependency::target).orElse(mention.name())));
+    }
+    return Quoting.identifier(table.alias());
   }
 
   private static String spaced(String first, String second) {

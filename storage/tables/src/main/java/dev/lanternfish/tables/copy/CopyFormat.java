@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.copy;
 
-import org.apache.commons.io.IOUtils;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -30,6 +29,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -137,8 +137,8 @@ public final class CopyFormat {
 
       @Override
       public void close() {
- IOUtils.closeQuietly(text);
-}
+        IOUtils.closeQuietly(text);
+      }
     };
   }
 

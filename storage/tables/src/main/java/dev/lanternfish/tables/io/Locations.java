@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.io;
 
-import java.util.function.BiFunction;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lanternfish.core.SqlException;
@@ -11,6 +10,7 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.S3Store;
 import java.nio.file.Path;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
@@ -40,7 +40,8 @@ public final class Locations implements AutoCloseable {
   }
 
   /**
-   * Finds the same files, but opens a bucket for a key in another way, and passes each file through a check.
+   * Finds the same files, but opens a bucket for a key in another way, and passes each file through
+   * a check.
    */
   public Locations restricted(
       BiFunction<String, String, ObjectStore> openBucket, UnaryOperator<Location> check) {

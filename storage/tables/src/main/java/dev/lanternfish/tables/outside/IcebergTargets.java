@@ -44,7 +44,8 @@ public final class IcebergTargets {
     files =
         table ->
             own.restricted(
-                (bucket, key) -> table.vended() ? vended.open(table, bucket, key) : own.bucket(bucket),
+                (bucket, key) ->
+                    table.vended() ? vended.open(table, bucket, key) : own.bucket(bucket),
                 file -> folders.requireOf(table, confinement.checkNew(file)));
   }
 

@@ -1,7 +1,6 @@
 package dev.lanternfish.tables.outside;
 
 import com.google.common.collect.Comparators;
-import java.util.Set;
 import dev.lanternfish.store.S3Settings;
 import java.net.URI;
 import java.time.Duration;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.apache.iceberg.io.FileIO;
 import org.apache.iceberg.io.InputFile;
 import org.apache.iceberg.io.OutputFile;

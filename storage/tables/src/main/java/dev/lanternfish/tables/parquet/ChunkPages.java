@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.parquet;
 
-import org.apache.parquet.column.ColumnDescriptor;
 import com.google.common.base.Suppliers;
 import dev.lanternfish.store.Requests;
 import io.airlift.slice.SliceInput;
@@ -17,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.format.Util;

@@ -1,8 +1,5 @@
 package dev.lanternfish.tables.parquet;
 
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import org.apache.parquet.column.ColumnDescriptor;
 import com.google.common.hash.Hashing;
 import io.airlift.compress.v3.Decompressor;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
@@ -20,7 +17,9 @@ import io.trino.parquet.ParquetEncoding;
 import io.trino.parquet.ParquetTypeUtils;
 import io.trino.parquet.metadata.ColumnChunkMetadata;
 import java.io.IOException;
+import java.util.List;
 import java.util.OptionalLong;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeader;
 import org.apache.parquet.format.DataPageHeaderV2;
@@ -28,6 +27,7 @@ import org.apache.parquet.format.DictionaryPageHeader;
 import org.apache.parquet.format.PageHeader;
 import org.apache.parquet.format.PageType;
 import org.apache.parquet.schema.PrimitiveType.PrimitiveTypeName;
+import org.jspecify.annotations.Nullable;
 
 /** Turns the stored pages of one chunk into those that Trino's decoders take. */
 final class PageDecompressor {
@@ -43,7 +43,8 @@ final class PageDecompressor {
   /** Holds one page after another, and so stays in the processor's cache. */
   private byte[] reused = new byte[0];
 
-  PageDecompressor(ColumnChunkMetadata chunk, ColumnDescriptor column, boolean flat, LocalMemoryContext memory) {
+  PageDecompressor(
+      ColumnChunkMetadata chunk, ColumnDescriptor column, boolean flat, LocalMemoryContext memory) {
     this.column = column;
     this.memory = memory;
     codec = chunk.getCodec().getParquetCompressionCodec();
@@ -111,7 +112,8 @@ final class PageDecompressor {
     int repetitions = page.getRepetition_levels_byte_length();
     int levels = repetitions + page.getDefinition_levels_byte_length();
     Slice stored = body.slice(levels, body.length() - levels);
-    Slice data = page.isIs_compressed() ? expand(stored, size - levels, isCopiedOut(values)) : stored;
+    Slice data =
+        page.isIs_compressed() ? expand(stored, size - levels, isCopiedOut(values)) : stored;
     return new DataPageV2(
         page.getNum_rows(),
         page.getNum_nulls(),
@@ -136,7 +138,8 @@ final class PageDecompressor {
     int start = 0;
     for (boolean repetitions : List.of(true, false)) {
       if ((repetitions ? column.getMaxRepetitionLevel() : column.getMaxDefinitionLevel()) > 0) {
-        var kind = repetitions ? page.getRepetition_level_encoding() : page.getDefinition_level_encoding();
+        var kind =
+            repetitions ? page.getRepetition_level_encoding() : page.getDefinition_level_encoding();
         if (encoding(kind) != ParquetEncoding.RLE) {
           return null;
         }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.core.LargeStep;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -54,6 +55,9 @@ final class CopyPages implements PageSource {
 
   private static final int MOST_ROW_MEGABYTES = 32;
   private static final int MOST_SECONDS_BETWEEN_LOOKS = 16;
+
+  /** An array is copied, and each of its elements becomes an object. */
+  private static final long HEAP_PER_ARRAY_BYTE = 6;
 
   /** In megabytes of wide rows. Each takes a few times its size until its statement has used it. */
   private static final Semaphore ROOM =
@@ -267,7 +271,10 @@ final class CopyPages implements PageSource {
         type.layout() == Layout.BYTES
             ? new VariableWidthBlockBuilder(null, rows.size(), bytesOfNextValues(rows))
             : type.blockType().createBlockBuilder(null, rows.size());
-    try {
+    try (var step = new LargeStep()) {
+      if (type.layout() == Layout.ARRAY) {
+        step.expect(HEAP_PER_ARRAY_BYTE * bytesOfNextValues(rows));
+      }
       for (ByteBuffer row : rows) {
         int length = row.getInt();
         if (length < 0) {

@@ -116,8 +116,7 @@ public final class Unpacking {
 
   private static Iterator<Part> unpack(Part packed, TextOptions options, int depth) {
     try {
-      InputStream input =
-          new BufferedInputStream(packed.text(), BUFFER_BYTES);
+      InputStream input = new BufferedInputStream(packed.text(), BUFFER_BYTES);
       String head = head(input);
       OTHER_FORMATS.forEach(
           (format, start) -> {
@@ -134,7 +133,8 @@ public final class Unpacking {
       }
       if (head.startsWith(ZIP)) {
         return Iterators.concat(
-            Iterators.transform(new ZipEntries(input), entry -> unpack(leftOpen(entry), options, depth + 1)));
+            Iterators.transform(
+                new ZipEntries(input), entry -> unpack(leftOpen(entry), options, depth + 1)));
       }
       InputStream expanded = expand(input, head);
       return expanded == null

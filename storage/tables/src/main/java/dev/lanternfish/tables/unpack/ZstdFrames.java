@@ -63,7 +63,8 @@ final class ZstdFrames extends InputStream {
     if (oneSegment) {
       window = head.getLong(sizeAt) & (-1L >>> (Long.SIZE - Byte.SIZE * sizeBytes));
     }
-    return new Header((long) sizeAt + sizeBytes, window > USUAL_WINDOW ? window : 0, (flags & 4) != 0);
+    return new Header(
+        (long) sizeAt + sizeBytes, window > USUAL_WINDOW ? window : 0, (flags & 4) != 0);
   }
 
   private ByteBuffer peek(int bytes) throws IOException {

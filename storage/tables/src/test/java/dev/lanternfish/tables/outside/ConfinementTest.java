@@ -22,7 +22,9 @@ class ConfinementTest {
   @AutoClose private final ObjectStore store = ObjectStores.open("s3://shared/fish", s3);
   @AutoClose private final Locations locations = new Locations(store, s3);
   private final Locations confined =
-      locations.restricted((bucket, _) -> locations.bucket(bucket), new Confinement(store, NodeEnvironment.NONE)::check);
+      locations.restricted(
+          (bucket, _) -> locations.bucket(bucket),
+          new Confinement(store, NodeEnvironment.NONE)::check);
 
   @ParameterizedTest
   @ValueSource(

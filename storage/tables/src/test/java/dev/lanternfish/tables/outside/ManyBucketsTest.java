@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.outside;
 
-import org.apache.iceberg.io.StorageCredential;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
@@ -22,12 +20,14 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import org.apache.iceberg.io.StorageCredential;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -75,7 +75,9 @@ class ManyBucketsTest {
     var buckets =
         new VendedBuckets(settings, _ -> CompletableFuture.completedFuture(keys("vended")));
     List<ObjectStore> inUse =
-        IntStream.range(0, 400).mapToObj(i -> buckets.open(table("t" + i), "lake", "file")).toList();
+        IntStream.range(0, 400)
+            .mapToObj(i -> buckets.open(table("t" + i), "lake", "file"))
+            .toList();
 
     assertThat(inUse).allMatch(bucket -> bucket.get("file").isPresent());
   }
@@ -105,7 +107,9 @@ class ManyBucketsTest {
 
   @Test
   void eachFileIsReadWithTheKeysOfItsPrefix() {
-    var config = new TableConfig(Map.of("s3.endpoint", endpoint.toString(), "s3.secret-access-key", "secret"));
+    var config =
+        new TableConfig(
+            Map.of("s3.endpoint", endpoint.toString(), "s3.secret-access-key", "secret"));
     List<String> folders = List.of("home/t/", "home/t/inner/", "away/data/");
     List<StorageCredential> credentials = new ArrayList<>();
     for (String folder : folders) {
@@ -115,14 +119,16 @@ class ManyBucketsTest {
           "/" + folder,
           HttpHandlers.handleOrElse(
               request ->
-                  String.valueOf(request.getRequestHeaders().getFirst("Authorization")).contains("=" + id + "/"),
+                  String.valueOf(request.getRequestHeaders().getFirst("Authorization"))
+                      .contains("=" + id + "/"),
               HttpHandlers.of(200, new Headers(), ""),
               HttpHandlers.of(403, new Headers(), "<Error><Code>AccessDenied</Code></Error>")));
     }
     config.setCredentials(credentials);
     var buckets =
         new VendedBuckets(
-            settings, _ -> CompletableFuture.completedFuture(config.vended("s3://home/t").orElseThrow()));
+            settings,
+            _ -> CompletableFuture.completedFuture(config.vended("s3://home/t").orElseThrow()));
 
     for (String folder : folders) {
       String key = folder.substring("home/".length()) + "file";
@@ -133,10 +139,12 @@ class ManyBucketsTest {
 
   private static TableConfig.Vended keys(String id) {
     return new TableConfig.Vended(
-        new TableConfig.Grant(new S3Settings.Keys(id, "secret", null),
-        Instant.now().plus(Duration.ofHours(1)),
-        endpoint,
-        null), Map.of());
+        new TableConfig.Grant(
+            new S3Settings.Keys(id, "secret", null),
+            Instant.now().plus(Duration.ofHours(1)),
+            endpoint,
+            null),
+        Map.of());
   }
 
   private static IcebergSnapshot table(String name) {

@@ -1,13 +1,12 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
-import com.google.common.collect.ImmutableListMultimap;
-import java.util.Map;
-import dev.lanternfish.catalog.settings.Setting;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.google.common.collect.ImmutableListMultimap;
 import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.DriverManager;
@@ -17,6 +16,7 @@ import java.sql.SQLWarning;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;

@@ -15,7 +15,6 @@ import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.upgrade.Upgrade;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.core.Json;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
@@ -353,10 +352,26 @@ class ViewColumnsTest {
     assertFails(sql, "TABLE counted", "54000");
   }
 
-  @KnownBug("Z3197")
-  @Test
-  void theShownDefinitionRunsThoughAnAliasRepeatsItsTablesName() throws Exception {
-    assertThat(sql.rows(shownAfterChanges("SELECT s.t.body AS t FROM t")))
-        .isEqualTo(sql.rows("TABLE whole"));
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT s.t.body AS t FROM t",
+        "SELECT s.t.body FROM t UNION ALL SELECT s.t.body || t.body FROM s.t ORDER BY 1",
+        "SELECT s.t.body, public.t.body AS other FROM t JOIN public.t ON s.t.id < public.t.id ORDER BY s.t.id",
+        "SELECT s.t.* FROM t, public.t",
+        "SELECT (SELECT s.t.body || t.body FROM (SELECT 'z' AS body) t) || t.body AS v FROM t ORDER BY t.id",
+        "SELECT (SELECT s.t.body || t.v FROM (SELECT t.body AS v) t) AS v FROM t",
+        "SELECT (SELECT s.t.body || t.t FROM generate_series(1, t.id) t) AS v FROM t",
+        "SELECT t.body, l.v FROM t, LATERAL (SELECT s.t.body || t.body AS v FROM public.t) l",
+        "(SELECT (WITH t AS (SELECT 5 AS n) SELECT s.t.body || t.n FROM t) AS v FROM t) ORDER BY t.id",
+        "SELECT s.t.*, t IS NULL AS gone FROM t"
+      })
+  void theShownDefinitionRunsThoughAnAliasRepeatsItsTablesName(String query) throws Exception {
+    sql.run("CREATE TABLE public.t AS SELECT 2 AS id, 'y' AS body");
+    try {
+      assertThat(sql.rows(shownAfterChanges(query))).isEqualTo(sql.rows("TABLE whole"));
+    } finally {
+      sql.run("DROP TABLE public.t CASCADE");
+    }
   }
 }

@@ -24,12 +24,16 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What a store that was restored in another place has of the answers that were paid for. */
 @Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class RestoredStoreTest {
   private static final int ROWS = 100;
   private static final int LOGINS = 5;
@@ -66,6 +70,17 @@ class RestoredStoreTest {
           "picked",
           "small",
           "archive WHERE id IN (SELECT id FROM archive TABLESAMPLE BERNOULLI (2))");
+      stopHalfway(
+          before,
+          "shared",
+          "small",
+          "(WITH w AS (TABLE archive) SELECT id FROM w WHERE random() < 0.02) t");
+      stopHalfway(before, "joined", "small", "archive JOIN (VALUES (1)) v ON random() < 0.02");
+      stopHalfway(
+          before,
+          "paired",
+          "small",
+          "(SELECT a.id FROM tickets t, LATERAL (SELECT id FROM archive WHERE id % 100 = t.id % 100 ORDER BY random() LIMIT 1) a) s");
       stopHalfway(before, "sampled", "small", "archive TABLESAMPLE BERNOULLI (2)");
       stopHalfway(before, "scanned", "voter", "tickets");
       stopHalfway(before, "grouped", "voter", "(SELECT id FROM tickets GROUP BY id) t");
@@ -162,7 +177,9 @@ class RestoredStoreTest {
     assertKeepsItsSamples("grouped");
   }
 
+  /** It comes last, since it clears the answers that the jobs must find. */
   @Test
+  @Order(Integer.MAX_VALUE)
   void itHasTheAnswersOfItsModelsAndViewsAndNoOthers() throws SQLException {
     sql.run("SELECT ai_complete('[tag:common] ' || id) FROM tickets");
     // Only the view's own answers outlast this.
@@ -190,7 +207,22 @@ class RestoredStoreTest {
   }
 
   @Test
+  void aJobSamplesTheRowsOfAWithQueryAsBefore() throws SQLException {
+    assertResumedJobFindsItsAnswers("shared");
+  }
+
+  @Test
+  void aJobSamplesThePairsOfAJoinAsBefore() throws SQLException {
+    assertResumedJobFindsItsAnswers("joined");
+  }
+
+  @Test
   @KnownBug("Z3503")
+  void aJobSamplesThePartnersOfEachRowAsBefore() throws SQLException {
+    assertResumedJobFindsItsAnswers("paired");
+  }
+
+  @Test
   void aJobSamplesTheRowsOfASubqueryAsBefore() throws SQLException {
     assertResumedJobFindsItsAnswers("picked");
   }
@@ -208,6 +240,22 @@ class RestoredStoreTest {
     assertThat(sql.number("SELECT count(*) FROM drawn")).isBetween(4_600.0, 5_400.0);
     assertThat(sql.number("SELECT count(*) - count(DISTINCT a) FROM drawn")).isZero();
     assertThat(sql.number("SELECT avg(a * b) FROM drawn")).isBetween(0.22, 0.28);
+  }
+
+  @Test
+  void readersOfASeededWithQueryAgreeAndThenDrawApart() throws SQLException {
+    sql.run(
+        """
+        SUBMIT JOB halves AS CREATE TABLE halves AS
+        WITH w AS (SELECT id, random() AS r FROM archive WHERE random() < 0.5)
+        SELECT a.r = b.r AS same, CASE WHEN a.id < 0 THEN ai_summarize(a.id::text) END AS never
+        FROM (SELECT * FROM w WHERE random() < 0.5) a JOIN w b ON a.id = b.id AND random() < 0.5
+        WHERE a.id IN (SELECT id FROM w WHERE random() < 0.5)
+        """);
+    sql.run("WAIT FOR JOB halves");
+
+    assertThat(sql.number("SELECT count(*) FROM halves")).isBetween(425.0, 825.0);
+    assertThat(sql.number("SELECT count(*) FROM halves WHERE NOT same")).isZero();
   }
 
   /** Another draw shares about one row with the first. */
