@@ -10,4 +10,6 @@ Expired answers stayed for up to three days, where the recipe for an erasure pro
 
 A job that can still be resumed holds back what it may read, of every model, as it does its tables' files. 0.4.0 recorded no change of the setting, so one that was lowered there counts from its next change.
 
-**Cost.** A run whose answers expire all the time is rewritten up to four times a day, and not once. Raising the setting after three days no longer brings the older answers back.
+**Cost.** A run whose answers expire all the time is rewritten up to four times a day, and not once. Raising the setting after three days no longer brings the older answers back. By reading, that holds for a spared job's next run too, which so may pay again.
+
+An independent tester (a model) then tried the fix, and it held.

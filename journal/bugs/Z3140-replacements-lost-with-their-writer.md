@@ -12,6 +12,8 @@ This is what [Z2007](Z2007-lost-replacements-go-unnoticed.md) left. A worker tha
 
 The first two tests were seen to fail. The second used to lose the writer at its upload, which no reader can tell from a loss before it. It now loses it the moment that rows may have the answers.
 
-**Cost.** On a lone worker each such answer waits for an upload, and other statements' answers wait behind it. They all stop while the store takes no writes.
+**Cost.** On a lone worker each such answer waits for an upload, and other statements' answers wait behind it. They all stop while the store takes no writes. A LIMIT waits at each of its steps: with an instant gateway, a search of 600 rows took 14.2 s against 1.2 s (Z4103; one run each, by the tester).
 
 **Dropped unbuilt.** Entering the file first would make every kill between the two steps look like a lost file, and fail statements.
+
+An independent tester (a model) then tried the fix, and it held.

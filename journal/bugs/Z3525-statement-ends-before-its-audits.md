@@ -13,3 +13,5 @@ A model passed its check of packs, and then began to swap answers. There were tw
 **Dropped unbuilt.** Taking answers back at the first doubt would make a noisy model's users pay again. Holding all answers behind an open audit would stop the statement for each slow reply.
 
 Audits are still a sample: they cannot vouch for a row, which is why `pack_rows` is opt-in.
+
+An independent tester (a model) then tried the fix, and it held.
