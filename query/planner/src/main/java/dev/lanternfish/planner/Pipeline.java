@@ -61,6 +61,7 @@ import dev.lanternfish.planner.subquery.CheckRowCounts;
 import dev.lanternfish.planner.subquery.CompareWithExtremes;
 import dev.lanternfish.planner.subquery.ComputeKeysOutside;
 import dev.lanternfish.planner.subquery.Decorrelate;
+import dev.lanternfish.planner.subquery.HashSoundKeys;
 import dev.lanternfish.planner.subquery.SimplifySubqueries;
 import dev.lanternfish.planner.subquery.SplitRowMembership;
 import dev.lanternfish.planner.subquery.StopRecursions;
@@ -178,6 +179,7 @@ record Pipeline(
     return List.of(
         whole("LowerEstimates", EstimateSite::lowerAll),
         each("ComputeKeysOutside", ComputeKeysOutside::apply),
+        whole("HashSoundKeys", rel -> demand.isPaced() ? rel : new HashSoundKeys(estimator, smallRows).apply(rel)),
         whole("CheckRowCounts.inSubqueries", CheckRowCounts::inSubqueries),
         each("SubqueriesToJoins", SubqueriesToJoins::apply),
         each("MatchTestedRandomAnswers", MatchTestedRandomAnswers::apply),

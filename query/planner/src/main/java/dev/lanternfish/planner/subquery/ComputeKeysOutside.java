@@ -3,8 +3,6 @@ package dev.lanternfish.planner.subquery;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Sharing;
@@ -12,7 +10,6 @@ import dev.lanternfish.planner.algebra.Terms;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Where the outer side of a correlated equality holds a subquery, computes it for the outer rows.
@@ -77,7 +74,7 @@ public final class ComputeKeysOutside {
     if (query instanceof Rel.Filter filter && Terms.hasSubquery(filter.condition())) {
       return Rels.hasCalls(filter) || !Sharing.canCopy(filter)
           ? Optional.empty()
-          : moveKey(filter, belowFilter);
+          : CorrelatedKey.of(filter).flatMap(key -> moveKey(key, belowFilter));
     }
     return query instanceof Rel.Unary node
         ? move(node.input(), belowFilter || node instanceof Rel.Filter)
@@ -85,37 +82,22 @@ public final class ComputeKeysOutside {
         : Optional.empty();
   }
 
-  private Optional<Moved> moveKey(Rel.Filter filter, boolean belowFilter) {
-    Set<Variable> inner = Rels.variables(filter);
-    Set<Variable> outer = Rels.free(filter);
-    List<Term> conjuncts = Logic.conjuncts(filter.condition());
-    List<Term> keys =
-        conjuncts.stream().filter(one -> Equality.between(one, inner, outer).isPresent()).toList();
-    if (keys.isEmpty() || !keys.stream().allMatch(Terms::hasSubquery)) {
-      return Optional.empty();
-    }
-    Equality equality = Equality.between(keys.getFirst(), inner, outer).orElseThrow();
+  private Optional<Moved> moveKey(CorrelatedKey key, boolean belowFilter) {
+    List<Term> conjuncts = Logic.conjuncts(key.filter().condition());
     List<Term> plainTests =
         conjuncts.stream()
             .filter(one -> !Terms.hasSubquery(one) && !Terms.needsItsGuard(one))
             .toList();
     // Outside, only this filter's plain conditions would protect it.
-    if (!Terms.hasSubquery(equality.right())
-        || (needsItsGuard(equality.right())
-            && (belowFilter || plainTests.size() < conjuncts.size() - 1 || Rels.hasCalls(owner)))) {
+    if (needsItsGuard(key.value())
+            && (belowFilter || plainTests.size() < conjuncts.size() - 1 || Rels.hasCalls(owner))) {
       return Optional.empty();
     }
-    Rel others = Rels.filter(filter.input(), plainTests);
+    Rel others = Rels.filter(key.filter().input(), plainTests);
     Term reached =
         new Term.Subquery(Term.Subquery.Kind.ANY, Rels.copy(others, new HashMap<>()), Logic.TRUE);
-    Assignment key = Assignment.of("key", Logic.when(reached, equality.right()));
-    Term plain = new Equality(equality.left(), key.variable(), equality.nullsEqual()).toTerm();
-    return Optional.of(
-        new Moved(
-            Rels.filter(
-                filter.input(),
-                conjuncts.stream().map(one -> one.equals(keys.getFirst()) ? plain : one).toList()),
-            key));
+    Assignment value = Assignment.of("key", Logic.when(reached, key.value()));
+    return Optional.of(new Moved(key.filterOn(value.variable()), value));
   }
 
   private static boolean needsItsGuard(Term value) {

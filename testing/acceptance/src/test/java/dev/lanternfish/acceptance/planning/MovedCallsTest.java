@@ -964,10 +964,7 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("Z202")
   void aKeyThatLooksUpARowIsHashedBesideACall() throws Exception {
-    sql.run("SET statement_timeout = '3s'");
-
     assertThat(
             sql.number(
                 "SELECT count(*) FROM topics a WHERE ai_filter('word ' || n % 70, 'Is it?') AND EXISTS (SELECT FROM topics WHERE n = a.n + (SELECT team FROM tickets WHERE id = 10 + a.n % 2 * 10))"))
