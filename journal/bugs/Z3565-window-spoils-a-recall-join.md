@@ -9,6 +9,6 @@ It is the default frame, so `max` of a numeric met this too. 0.4.0 did not check
 The function is now computed with its ties broken, and each row takes the value of its last peer. Six such windows gave the same values with and without `recall` on a running cluster.
 The test was seen to fail first. No tester has tried the fix.
 
-Still open: [Z3566](Z3566-range-with-an-offset-spoils-recall.md).
+Other frames are [Z3566](Z3566-range-with-an-offset-spoils-recall.md).
 
 The same tester suspected that an estimate whose value is always NULL asks about every row. It does, as in 0.4.0: 3,000 calls for 3,000 rows in both. Its sample grows until it has values, as the manual says, and its NULL is right.

@@ -1,8 +1,12 @@
 # Z3566. A join with recall asks about every pair beside some frames
-Status: open
+Status: fixed
 Found by: a developer (a model), fixing Z3565
-Test: `RecallSiteTest.soItMayIfItsRangeHasAnOffset`
+Test: `RecallSiteTest.soItMayIfItsRangeHasAnOffset`, `RecallJoinTest.aSideMayHaveAnyFrame`
 
-A window function that sees the order of tied rows cannot be made repeatable over most `RANGE` and `GROUPS` frames, or with `EXCLUDE`. The join then asks about every pair, and says so.
+**How it showed.** With a side that has `last_value` over `RANGE 1 PRECEDING`, the join asked about every pair, and said so.
 
-[Z3565](Z3565-window-spoils-a-recall-join.md)'s method fails here, since an offset needs the sort key to stand alone. A fix would store the side once.
+**Cause.** Such a join must read the same rows each time, so tied rows need a fixed order. [Z3565](Z3565-window-spoils-a-recall-join.md) adds sort keys, but those would change most `RANGE` and `GROUPS` frames, and `EXCLUDE`.
+
+**Fix.** A window can now sort its tied rows by further keys, and still treat them as peers. So `SettleTies` can settle any frame. The stored form of other plans is unchanged.
+
+**Cost.** Such a window sorts all its rows first, so a LIMIT does not pace it. Jobs with a deadline settle their ties in the same way.

@@ -1,5 +1,6 @@
 package dev.lanternfish.plan;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lanternfish.core.type.SqlType;
 import java.util.List;
 import java.util.stream.Stream;
@@ -8,15 +9,21 @@ import org.jspecify.annotations.Nullable;
 /**
  * Sorts its task's input by partition and order, and adds one column for each function. If it
  * {@link #isPaced}, its rows arrive sorted, and leave in that order as soon as they can.
+ *
+ * @param peerOrder sorts the rows that tie in the order, and leaves them peers
  */
 public record Window(
-    PlanNode input, List<Integer> partitionBy, List<SortKey> orderBy, List<Function> functions)
+    PlanNode input, List<Integer> partitionBy, List<SortKey> orderBy, List<Function> functions, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SortKey> peerOrder)
     implements PlanNode.Unary {
   /**
    * A function that only the planner calls. It divides the texts that pass its filter into arrays
    * of under a megabyte, and gives each at one row, in order. Other rows get NULL.
    */
   public static final String TEXT_PARTS = "text_parts";
+
+  public Window {
+    peerOrder = peerOrder == null ? List.of() : peerOrder;
+  }
 
   /**
    * A window function or an aggregate, under PostgreSQL's name.

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.algebra.Rels;
 import java.util.OptionalDouble;
@@ -138,7 +137,6 @@ class RecallSiteTest {
         .containsInstanceOf(RecallSite.Eligible.class);
   }
 
-  @KnownBug("Z3566")
   @Test
   void soItMayIfItsRangeHasAnOffset() {
     aSideMayHaveAWindowThatSeesTies("last_value(id) OVER (ORDER BY team RANGE 1 PRECEDING)");

@@ -53,11 +53,12 @@ public final class Windowing implements GroupedStage {
     List<SortKey> partitionKeys =
         node.partitionBy().stream().map(column -> new SortKey(column, false, false)).toList();
     List<SortKey> keys = Stream.concat(partitionKeys.stream(), node.orderBy().stream()).toList();
+    List<SortKey> sortKeys = Stream.concat(keys.stream(), node.peerOrder().stream()).toList();
     paced = node.isPaced();
     sorter =
-        keys.isEmpty() || paced
+        sortKeys.isEmpty() || paced
             ? null
-            : new Sorter(types, keys, context, context.task().memory().reserve());
+            : new Sorter(types, sortKeys, context, context.task().memory().reserve());
     arriving = new RowBuffer(types);
     rows = new SortedRows(types, partitionKeys, keys, context);
     current = new CurrentRow(rows);

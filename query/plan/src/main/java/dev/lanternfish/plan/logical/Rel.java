@@ -203,12 +203,23 @@ public sealed interface Rel {
   record Window(Rel input, List<Term> partitionBy, List<Ordering> orderBy, List<WindowValue> calls)
       implements Unary {}
 
+  /**
+   * @param peerOrder the order in which it sees the rows that tie in the window's own. They stay peers.
+   */
   record WindowValue(
       Variable variable,
       String function,
       List<Term> arguments,
       @Nullable Term filter,
-      Frame frame) {}
+      Frame frame, List<Ordering> peerOrder) {
+    public WindowValue(Variable variable, String function, List<Term> arguments, @Nullable Term filter, Frame frame) {
+      this(variable, function, arguments, filter, frame, List.of());
+    }
+
+    public WindowValue withPeerOrder(List<Ordering> order) {
+      return new WindowValue(variable, function, arguments, filter, frame, order);
+    }
+  }
 
   record Frame(Unit unit, Bound start, Bound end, Exclusion exclusion) {
     public static final Frame DEFAULT =

@@ -57,14 +57,8 @@ public final class SettleTies {
         || (Rels.terms(node).stream().noneMatch(Terms::isVolatile)
             && switch (node) {
               case Rel.Limit limit -> !Rels.order(limit).isEmpty();
-              case Rel.Window window ->
-                  window.calls().stream()
-                      .allMatch(
-                          call ->
-                              Sharing.isSameForTies(call)
-                                  || ignoresPeers(call)
-                                  || endsAtLastPeer(call));
               case Rel.Aggregate groups -> Sharing.haveOneSpelling(groups.keyValues());
+              case Rel.Window _ -> true;
               // Its numbers only tell the rows apart.
               case Rel.Numbered _ -> true;
               default -> false;
@@ -106,8 +100,10 @@ public final class SettleTies {
         fromLastPeer.add(
             new Rel.WindowValue(
                 call.variable(), "last_value", List.of(own), null, WHOLE_PARTITION));
-      } else {
+      } else if (ignoresPeers(call)) {
         apart.add(call);
+      } else {
+        same.add(call.withPeerOrder(rows.order()));
       }
     }
     Rel rel = over(rows.rel(), window.partitionBy(), window.orderBy(), same);

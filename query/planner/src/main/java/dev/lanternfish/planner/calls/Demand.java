@@ -237,7 +237,8 @@ public record Demand(
     boolean streams =
         window.calls().stream().allMatch(call -> WindowOrder.needsOnlyNearRows(window, call))
             || leavesOutGroups(window.input(), window.partitionBy(), estimator);
-    return streams
+    // Only the window's own sort puts peers in order.
+    return streams && window.calls().stream().allMatch(call -> call.peerOrder().isEmpty())
         ? sortedBy(rows.keys(), rows.keptKeys(), "a window function")
         : blocked(Obstacle.WINDOW);
   }

@@ -1,0 +1,57 @@
+package dev.lanternfish.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.planner.algebra.Equality;
+import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.cost.Estimator;
+import dev.lanternfish.knownbugs.KnownBug;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Whether a subquery tries every pair of two large tables, judged by its plan. */
+class AllPairsTest {
+  private static final String LATER =
+      "EXISTS (SELECT FROM customers WHERE customer_id > customer - 7 AND ai_filter(name, 'Is it?'))";
+
+  private final Estimator estimator = new Estimator(new Quillfield());
+
+  @Test
+  void aComputedComparisonWithAFilteredListMakesNoPairs() {
+    assertMakesNoPairs("SELECT id FROM tickets WHERE " + LATER);
+  }
+
+  @Test
+  @KnownBug("M13")
+  void norDoesItUnderAnOr() {
+    assertMakesNoPairs("SELECT id FROM tickets WHERE team = 1 OR " + LATER);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"customers WHERE", "customers JOIN teams ON team_id = country WHERE"})
+  void aSubqueryWithNoEqualityStopsAtItsLimit(String rows) {
+    assertThat(Quillfield.explain("SELECT id, name FROM tickets, LATERAL (SELECT name FROM " + rows + " customer_id <> customer LIMIT 2) c"))
+        .contains("until each row has enough");
+  }
+
+  @Test
+  @KnownBug("Z3568")
+  void soItDoesAboveAModelPredicate() {
+    aSubqueryWithNoEqualityStopsAtItsLimit("customers WHERE ai_filter(name, 'Is it?') AND");
+  }
+
+  private void assertMakesNoPairs(String sql) {
+    assertThat(SharedQueries.nodes(Quillfield.plan(sql, false, Long.MAX_VALUE).after(Phase.PACE).rel()))
+        .noneMatch(node -> node instanceof Rel.Join join && triesEveryPair(join));
+  }
+
+  private boolean triesEveryPair(Rel.Join join) {
+    return Rels.inputs(join).stream().allMatch(side -> estimator.of(side).rows() > Planner.SMALL_TABLE_ROWS)
+        && Logic.conjuncts(join.condition()).stream()
+            .allMatch(one -> Equality.between(one, Rels.variables(join.left()), Rels.variables(join.right())).isEmpty());
+  }
+}
