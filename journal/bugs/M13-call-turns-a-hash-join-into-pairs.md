@@ -1,7 +1,7 @@
 # M13. A call turns a hash join into a try of every pair
 Status: open
 Found by: an independent tester (a model), on where calls are placed
-Test: `MovedCallsTest.aDifferenceFromAnyOfAFilteredListMakesNoPairs`; the fixed part: `MovedCallsTest.suchAValueFailsOnlyIfItIsCompared`, `MovedCallsTest.aComparisonWithAListOfComputedValuesMakesNoPairs`, `MovedCallsTest.aComparisonWithAValueComputedFromManyOuterValuesMakesNoPairs`, `MovedCallsTest.anInWithACallUnderAnOrIsStillHashed`, `MovedCallsTest.aJoinOnAlternativesWithACallIsStillHashed`, `MovedCallsTest.aComparisonWithAnswersDoesNotTryEveryPair`, `MovedCallsTest.aJoinOnAnAnswerBesideAKeyWithFewValuesMakesNoPairs`
+Test: `AllPairsTest.norDoesItUnderAnOr`; the fixed part: `MovedCallsTest.aDifferenceFromAnyOfAFilteredListMakesNoPairs`, `MovedCallsTest.suchAValueFailsOnlyIfItIsCompared`, `MovedCallsTest.aComparisonWithAListOfComputedValuesMakesNoPairs`, `MovedCallsTest.aComparisonWithAValueComputedFromManyOuterValuesMakesNoPairs`, `MovedCallsTest.anInWithACallUnderAnOrIsStillHashed`, `MovedCallsTest.aJoinOnAlternativesWithACallIsStillHashed`, `MovedCallsTest.aComparisonWithAnswersDoesNotTryEveryPair`, `MovedCallsTest.aJoinOnAnAnswerBesideAKeyWithFewValuesMakesNoPairs`
 
 **How it showed.** `id = 1 OR k IN (SELECT ... WHERE ai_filter(...))` took 20 s for 60,000 rows a side, with all answers stored. With a plain
 predicate it took 0.1 s.
@@ -27,4 +27,6 @@ and a query of 0.2 s timed out ([Z482](Z482-computed-outer-value-tries-every-pai
 A second attempt held. To find the usable rows, an outer value that fails counts as a match, so that step can compare with an extreme too, and the join itself still raises the error.
 A list's computed value is taken only from those rows. Both tests had been cancelled after 3 s. Of 60 neighbours, 50 gave the rows of a plain predicate, and 10 under `OR` passed 6 s. No tester has tried this part.
 
-**Open.** `<> ANY` of a filtered list, which needs both extremes; a computed value in an `EXISTS` under `OR`; and a key whose few values the statistics do not show, such as `id % 10`.
+`<> ANY` of a filtered list needs both extremes, and now searches for each by itself.
+
+**Open.** A computed value in an `EXISTS` under `OR`, and a key whose few values the statistics do not show, such as `id % 10`.

@@ -1,8 +1,12 @@
 # Z3568. A correlated LIMIT with no equality makes every pair in some shapes
 Status: open
 Found by: a developer (a model), fixing K17
-Test: `CornersTest.aSubqueryWithNoEqualityStopsAtAComputedCount`
+Test: `AllPairsTest.soItDoesAboveAModelPredicate`
 
-[K17](K17-subquery-makes-every-pair.md)'s fix needs a constant count, right above the join with the outer values. A computed count, or a union, a model predicate or another join in between, still makes every pair.
+**Cause.** [K17](K17-subquery-makes-every-pair.md)'s fix needed a constant count, right above the join with the outer values.
 
-A fix for all of these, and for [Q3](Q3-limit-misses-an-endless-recursion.md), would run the subquery for each outer row. No operator can start a part of a plan again for each row, and none was built.
+**Fixed.** The join now also stops at a computed count, and below a union.
+
+**Open.** A model predicate between the join and the LIMIT may reject any number of pairs, so the join cannot tell when a row has enough. The same holds for a second join that comes after it. No fix was tried for these.
+
+The test reads the plan, so that it does not depend on the machine's speed.

@@ -60,7 +60,8 @@ class WindowTest {
                 call("sum", Unit.RANGE, FIRST, SELF, PLACE),
                 call("sum", Unit.RANGE, SELF, LAST, PLACE),
                 call("sum", Unit.RANGE, new Bound(BoundKind.PRECEDING, LOWEST_PEERS), SELF, PLACE),
-                call("sum", Unit.GROUPS, SELF, new Bound(BoundKind.FOLLOWING, DISTANCE), PLACE)), List.of());
+                call("sum", Unit.GROUPS, SELF, new Bound(BoundKind.FOLLOWING, DISTANCE), PLACE)),
+            List.of());
     List<List<Object>> output = tasks.run(window, memory, dir);
     assertThat(output).hasSize(ROWS);
     for (List<Object> row : output) {

@@ -13,7 +13,11 @@ import org.jspecify.annotations.Nullable;
  * @param peerOrder sorts the rows that tie in the order, and leaves them peers
  */
 public record Window(
-    PlanNode input, List<Integer> partitionBy, List<SortKey> orderBy, List<Function> functions, @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SortKey> peerOrder)
+    PlanNode input,
+    List<Integer> partitionBy,
+    List<SortKey> orderBy,
+    List<Function> functions,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<SortKey> peerOrder)
     implements PlanNode.Unary {
   /**
    * A function that only the planner calls. It divides the texts that pass its filter into arrays

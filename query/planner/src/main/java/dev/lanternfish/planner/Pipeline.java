@@ -179,7 +179,9 @@ record Pipeline(
     return List.of(
         whole("LowerEstimates", EstimateSite::lowerAll),
         each("ComputeKeysOutside", ComputeKeysOutside::apply),
-        whole("HashSoundKeys", rel -> demand.isPaced() ? rel : new HashSoundKeys(estimator, smallRows).apply(rel)),
+        whole(
+            "HashSoundKeys",
+            rel -> demand.isPaced() ? rel : new HashSoundKeys(estimator, smallRows).apply(rel)),
         whole("CheckRowCounts.inSubqueries", CheckRowCounts::inSubqueries),
         each("SubqueriesToJoins", SubqueriesToJoins::apply),
         each("MatchTestedRandomAnswers", MatchTestedRandomAnswers::apply),

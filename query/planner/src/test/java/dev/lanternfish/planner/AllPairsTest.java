@@ -2,13 +2,13 @@ package dev.lanternfish.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.algebra.Equality;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.cost.Estimator;
-import dev.lanternfish.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,7 +34,11 @@ class AllPairsTest {
   @ParameterizedTest
   @ValueSource(strings = {"customers WHERE", "customers JOIN teams ON team_id = country WHERE"})
   void aSubqueryWithNoEqualityStopsAtItsLimit(String rows) {
-    assertThat(Quillfield.explain("SELECT id, name FROM tickets, LATERAL (SELECT name FROM " + rows + " customer_id <> customer LIMIT 2) c"))
+    assertThat(
+            Quillfield.explain(
+                "SELECT id, name FROM tickets, LATERAL (SELECT name FROM "
+                    + rows
+                    + " customer_id <> customer LIMIT 2) c"))
         .contains("until each row has enough");
   }
 
@@ -45,13 +49,19 @@ class AllPairsTest {
   }
 
   private void assertMakesNoPairs(String sql) {
-    assertThat(SharedQueries.nodes(Quillfield.plan(sql, false, Long.MAX_VALUE).after(Phase.PACE).rel()))
+    assertThat(
+            SharedQueries.nodes(
+                Quillfield.plan(sql, false, Long.MAX_VALUE).after(Phase.PACE).rel()))
         .noneMatch(node -> node instanceof Rel.Join join && triesEveryPair(join));
   }
 
   private boolean triesEveryPair(Rel.Join join) {
-    return Rels.inputs(join).stream().allMatch(side -> estimator.of(side).rows() > Planner.SMALL_TABLE_ROWS)
+    return Rels.inputs(join).stream()
+            .allMatch(side -> estimator.of(side).rows() > Planner.SMALL_TABLE_ROWS)
         && Logic.conjuncts(join.condition()).stream()
-            .allMatch(one -> Equality.between(one, Rels.variables(join.left()), Rels.variables(join.right())).isEmpty());
+            .allMatch(
+                one ->
+                    Equality.between(one, Rels.variables(join.left()), Rels.variables(join.right()))
+                        .isEmpty());
   }
 }

@@ -204,15 +204,22 @@ public sealed interface Rel {
       implements Unary {}
 
   /**
-   * @param peerOrder the order in which it sees the rows that tie in the window's own. They stay peers.
+   * @param peerOrder the order in which it sees the rows that tie in the window's own. They stay
+   *     peers.
    */
   record WindowValue(
       Variable variable,
       String function,
       List<Term> arguments,
       @Nullable Term filter,
-      Frame frame, List<Ordering> peerOrder) {
-    public WindowValue(Variable variable, String function, List<Term> arguments, @Nullable Term filter, Frame frame) {
+      Frame frame,
+      List<Ordering> peerOrder) {
+    public WindowValue(
+        Variable variable,
+        String function,
+        List<Term> arguments,
+        @Nullable Term filter,
+        Frame frame) {
       this(variable, function, arguments, filter, frame, List.of());
     }
 

@@ -163,7 +163,8 @@ record NodeMapper(
         call.function(),
         all(call.arguments(), terms),
         optional(call.filter(), terms),
-        new Rel.Frame(frame.unit(), bound(frame.start()), bound(frame.end()), frame.exclusion()), orderings(call.peerOrder()));
+        new Rel.Frame(frame.unit(), bound(frame.start()), bound(frame.end()), frame.exclusion()),
+        orderings(call.peerOrder()));
   }
 
   private Rel.Bound bound(Rel.Bound bound) {

@@ -120,7 +120,12 @@ record AggregatePlanner(FlowBuilder flows) {
             grouped.node(),
             operands.columns(window.partitionBy()),
             operands.sortKeys(window.orderBy()),
-            functions, operands.sortKeys(window.calls().stream().flatMap(call -> call.peerOrder().stream()).distinct().toList()));
+            functions,
+            operands.sortKeys(
+                window.calls().stream()
+                    .flatMap(call -> call.peerOrder().stream())
+                    .distinct()
+                    .toList()));
     return flows.extend(grouped, node, Rels.defined(window)).withOrder(node.isPaced());
   }
 

@@ -25,12 +25,20 @@ record CheckedValue(Term isSound, Term value) {
   static Optional<CheckedValue> of(Term term) {
     if (Terms.hasCalls(term)
         || Terms.isAnchored(term)
-        || Terms.anyPart(term, part -> part instanceof Term.Let || (part instanceof Term.Subquery lookUp && !isCheckable(lookUp)))) {
+        || Terms.anyPart(
+            term,
+            part ->
+                part instanceof Term.Let
+                    || (part instanceof Term.Subquery lookUp && !isCheckable(lookUp)))) {
       return Optional.empty();
     }
     List<Term> checks = new ArrayList<>();
-    Term value = Terms.rewrite(term, part -> part instanceof Term.Subquery lookUp ? lenient(lookUp, checks) : part);
-    return Optional.of(new CheckedValue(Logic.choose(Logic.and(checks), succeeds(value), Logic.FALSE), Terms.orNull(value)));
+    Term value =
+        Terms.rewrite(
+            term, part -> part instanceof Term.Subquery lookUp ? lenient(lookUp, checks) : part);
+    return Optional.of(
+        new CheckedValue(
+            Logic.choose(Logic.and(checks), succeeds(value), Logic.FALSE), Terms.orNull(value)));
   }
 
   /** Whether only a second row, or what it computes from outer values alone, can make it fail. */
@@ -39,24 +47,45 @@ record CheckedValue(Term isSound, Term value) {
     Set<Variable> outer = Terms.variables(lookUp);
     return lookUp.kind() == Term.Subquery.Kind.SCALAR
         && Sharing.canCopy(rows)
-        && Rels.nodes(rows).stream().noneMatch(node -> node instanceof Rel.Generate || node instanceof Rel.Recursive || node instanceof Rel.Shared)
-        && !Rels.anyTerm(rows, term -> Terms.hasSubquery(term) || Terms.isAnchored(term)
-            || !Terms.cannotFail(mapOuterParts(term, outer, part -> Terms.nullOf(part.type()))));
+        && Rels.nodes(rows).stream()
+            .noneMatch(
+                node ->
+                    node instanceof Rel.Generate
+                        || node instanceof Rel.Recursive
+                        || node instanceof Rel.Shared)
+        && !Rels.anyTerm(
+            rows,
+            term ->
+                Terms.hasSubquery(term)
+                    || Terms.isAnchored(term)
+                    || !Terms.cannotFail(
+                        mapOuterParts(term, outer, part -> Terms.nullOf(part.type()))));
   }
 
-  /** The subquery with NULL for the outer values that fail. Adds the tests of what it would raise. */
+  /**
+   * The subquery with NULL for the outer values that fail. Adds the tests of what it would raise.
+   */
   private static Term lenient(Term.Subquery lookUp, List<Term> checks) {
     Set<Variable> outer = Terms.variables(lookUp);
     UnaryOperator<Term> soften =
-        term -> mapOuterParts(term, outer, part -> {
+        term ->
+            mapOuterParts(
+                term,
+                outer,
+                part -> {
                   checks.add(succeeds(part));
                   return Terms.orNull(part);
                 });
     Rel rows = Rels.rewrite(lookUp.query(), node -> Rels.mapTerms(node, soften));
     if (!Rels.hasAtMostOneRow(rows)) {
       Variable count = new Variable("found", SqlType.BIGINT);
-      Rel counted = new Rel.Aggregate(rows, List.of(), List.of(new Rel.AggregateValue(count, "count", List.of(), false, null, List.of())));
-      checks.add(Logic.compare(new Term.Subquery(lookUp.kind(), counted, count), "<=", Terms.bigint(1)));
+      Rel counted =
+          new Rel.Aggregate(
+              rows,
+              List.of(),
+              List.of(new Rel.AggregateValue(count, "count", List.of(), false, null, List.of())));
+      checks.add(
+          Logic.compare(new Term.Subquery(lookUp.kind(), counted, count), "<=", Terms.bigint(1)));
     }
     return new Term.Subquery(lookUp.kind(), rows, soften.apply(lookUp.value()));
   }

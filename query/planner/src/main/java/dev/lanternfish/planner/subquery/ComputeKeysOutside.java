@@ -90,7 +90,7 @@ public final class ComputeKeysOutside {
             .toList();
     // Outside, only this filter's plain conditions would protect it.
     if (needsItsGuard(key.value())
-            && (belowFilter || plainTests.size() < conjuncts.size() - 1 || Rels.hasCalls(owner))) {
+        && (belowFilter || plainTests.size() < conjuncts.size() - 1 || Rels.hasCalls(owner))) {
       return Optional.empty();
     }
     Rel others = Rels.filter(key.filter().input(), plainTests);

@@ -23,7 +23,10 @@ record CorrelatedKey(Rel.Filter filter, Term conjunct, Equality sides) {
     Set<Variable> outer = Rels.free(filter);
     List<CorrelatedKey> keys =
         Logic.conjuncts(filter.condition()).stream()
-            .flatMap(one -> Equality.between(one, inner, outer).stream().map(sides -> new CorrelatedKey(filter, one, sides)))
+            .flatMap(
+                one ->
+                    Equality.between(one, inner, outer).stream()
+                        .map(sides -> new CorrelatedKey(filter, one, sides)))
             .toList();
     return keys.stream().allMatch(key -> Terms.hasSubquery(key.conjunct))
         ? keys.stream().findFirst().filter(key -> Terms.hasSubquery(key.value()))
@@ -39,6 +42,8 @@ record CorrelatedKey(Rel.Filter filter, Term conjunct, Equality sides) {
     Term equality = new Equality(sides.left(), value, sides.nullsEqual()).toTerm();
     return Rels.filter(
         filter.input(),
-        Logic.conjuncts(filter.condition()).stream().map(one -> one.equals(conjunct) ? equality : one).toList());
+        Logic.conjuncts(filter.condition()).stream()
+            .map(one -> one.equals(conjunct) ? equality : one)
+            .toList());
   }
 }

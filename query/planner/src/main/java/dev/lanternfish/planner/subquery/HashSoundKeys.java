@@ -14,8 +14,8 @@ import java.util.function.Function;
 
 /**
  * Hashes a correlated key that {@link ComputeKeysOutside} must leave behind the conditions that
- * protect it. The outer rows whose key computes without an error need no protection. Only the others
- * run the subquery as it is written, and try every pair.
+ * protect it. The outer rows whose key computes without an error need no protection. Only the
+ * others run the subquery as it is written, and try every pair.
  *
  * <pre>
  * Subquery                       CASE WHEN a.id + (...) raises no error
@@ -23,31 +23,39 @@ import java.util.function.Function;
  *                                  ELSE Subquery: Filter b.id = a.id + (...)
  * </pre>
  *
- * It leaves alone small tables, plans whose calls must not be copied, and rows that another subquery, a join or a LIMIT may yet spare their calls and errors.
+ * It leaves alone small tables, plans whose calls must not be copied, and rows that another
+ * subquery, a join or a LIMIT may yet spare their calls and errors.
  *
  * @param smallRows the most rows that are not worth sharing out among the workers
  */
 public record HashSoundKeys(Estimator estimator, long smallRows) {
   public Rel apply(Rel plan) {
-    if (SharedQueries.relations(plan).stream().anyMatch(rel -> Rels.anyTerm(rel, HashSoundKeys::isTiedToItsPlan))) {
+    if (SharedQueries.relations(plan).stream()
+        .anyMatch(rel -> Rels.anyTerm(rel, HashSoundKeys::isTiedToItsPlan))) {
       return plan;
     }
     return whereAllRowsAreWanted(plan);
   }
 
   private Rel whereAllRowsAreWanted(Rel rel) {
-    Rel node = switch (rel) {
-      case Rel.Compute _, Rel.Sort _, Rel.Aggregate _, Rel.Window _, Rel.SetOperation _ ->
-          Rels.mapInputs(rel, this::whereAllRowsAreWanted);
-      default -> rel;
-    };
-    return node instanceof Rel.Unary && Rels.subqueries(node).size() == 1 ? Rels.mapTerms(node, term -> ofTerm(term, node)) : node;
+    Rel node =
+        switch (rel) {
+          case Rel.Compute _, Rel.Sort _, Rel.Aggregate _, Rel.Window _, Rel.SetOperation _ ->
+              Rels.mapInputs(rel, this::whereAllRowsAreWanted);
+          default -> rel;
+        };
+    return node instanceof Rel.Unary && Rels.subqueries(node).size() == 1
+        ? Rels.mapTerms(node, term -> ofTerm(term, node))
+        : node;
   }
 
   private static boolean isTiedToItsPlan(Term term) {
     return switch (term) {
-      case Term.ModelAnswer call when !call.model().reuseAnswers() || call.agreement() != null || call.recall() != null -> true;
-      case Term.Subquery(_, Rel query, Term value) -> isTiedToItsPlan(value) || Rels.anyTerm(query, HashSoundKeys::isTiedToItsPlan);
+      case Term.ModelAnswer call
+          when !call.model().reuseAnswers() || call.agreement() != null || call.recall() != null ->
+          true;
+      case Term.Subquery(_, Rel query, Term value) ->
+          isTiedToItsPlan(value) || Rels.anyTerm(query, HashSoundKeys::isTiedToItsPlan);
       default -> term.arguments().stream().anyMatch(HashSoundKeys::isTiedToItsPlan);
     };
   }
@@ -58,7 +66,10 @@ public record HashSoundKeys(Estimator estimator, long smallRows) {
     }
     return split(query, rows -> new Term.Subquery(kind, rows, value))
         .filter(_ -> !Rels.draws(owner))
-        .filter(_ -> estimator.largestScan(owner) * estimator.largestScan(query) > (double) smallRows * smallRows)
+        .filter(
+            _ ->
+                estimator.largestScan(owner) * estimator.largestScan(query)
+                    > (double) smallRows * smallRows)
         .orElse(term);
   }
 
@@ -68,7 +79,8 @@ public record HashSoundKeys(Estimator estimator, long smallRows) {
   private static Optional<Term> split(Rel rows, Function<Rel, Term> subquery) {
     if (rows instanceof Rel.Filter filter && Terms.hasSubquery(filter.condition())) {
       return CorrelatedKey.of(filter)
-          .flatMap(key -> CheckedValue.of(key.value()).map(checked -> split(key, checked, subquery)));
+          .flatMap(
+              key -> CheckedValue.of(key.value()).map(checked -> split(key, checked, subquery)));
     }
     return rows instanceof Rel.Unary node
         ? split(node.input(), input -> subquery.apply(Rels.withInput(node, input)))
@@ -80,7 +92,10 @@ public record HashSoundKeys(Estimator estimator, long smallRows) {
     Variable value = new Variable("key", key.value().type());
     Term hashed = subquery.apply(key.filterOn(value));
     Term paired = subquery.apply(key.filterOn(Logic.when(Logic.not(sound), key.value())));
-    return new Term.Let(sound, checked.isSound(),
-        new Term.Let(value, Logic.when(sound, checked.value()), Logic.choose(sound, hashed, paired)));
+    return new Term.Let(
+        sound,
+        checked.isSound(),
+        new Term.Let(
+            value, Logic.when(sound, checked.value()), Logic.choose(sound, hashed, paired)));
   }
 }

@@ -104,11 +104,13 @@ class RecallJoinTest {
 
   /** Tied rows are seen in the table's order, which is that of their ids. */
   @ParameterizedTest
-  @ValueSource(strings = {
-    "ORDER BY issue % 7 RANGE 1 PRECEDING",
-    "PARTITION BY product ORDER BY id % 5 DESC GROUPS BETWEEN CURRENT ROW AND 1 FOLLOWING",
-    "ORDER BY issue % 7 RANGE BETWEEN 1 PRECEDING AND CURRENT ROW EXCLUDE TIES",
-    "PARTITION BY id % 3 RANGE CURRENT ROW EXCLUDE CURRENT ROW"})
+  @ValueSource(
+      strings = {
+        "ORDER BY issue % 7 RANGE 1 PRECEDING",
+        "PARTITION BY product ORDER BY id % 5 DESC GROUPS BETWEEN CURRENT ROW AND 1 FOLLOWING",
+        "ORDER BY issue % 7 RANGE BETWEEN 1 PRECEDING AND CURRENT ROW EXCLUDE TIES",
+        "PARTITION BY id % 3 RANGE CURRENT ROW EXCLUDE CURRENT ROW"
+      })
   void aSideMayHaveAnyFrame(String window) throws Exception {
     cluster.gateway().configure(Map.of("embeddings_csv", file("telling.csv")));
     String side = "(SELECT *, array_agg(id) OVER (%s) AS ids FROM tickets) t".formatted(window);

@@ -66,7 +66,10 @@ class GuardedKeysTest {
   void hashingChangesNoRowAndAddsNoErrorOrCall(String reader, String key) throws SQLException {
     // Calls of an earlier query that failed may still arrive.
     String tag = "q" + Integer.toHexString((reader + key).hashCode());
-    String tagged = reader.replace("@", "FROM rights b WHERE b.id = #").replace("'text '", "'[tag:%s] '".formatted(tag));
+    String tagged =
+        reader
+            .replace("@", "FROM rights b WHERE b.id = #")
+            .replace("'text '", "'[tag:%s] '".formatted(tag));
     String query = tagged.replace("#", key);
     ours.run("RESET small_table_rows");
     CLUSTER.gateway().reset();
@@ -79,12 +82,13 @@ class GuardedKeysTest {
     // The plan that makes pairs fails on some keys that are protected (K21, F14).
     Outcome spared =
         reader.contains("IN (2, 3)")
-            ? Outcome.of(reference, tagged.replace("#", "CASE WHEN a.id IN (2, 3) THEN " + key + " END"))
+            ? Outcome.of(
+                reference, tagged.replace("#", "CASE WHEN a.id IN (2, 3) THEN " + key + " END"))
             : paired;
     Outcome hashed = Outcome.of(ours, query);
- assertThat(hashed).as(query).isIn(paired, spared);
+    assertThat(hashed).as(query).isIn(paired, spared);
     // How much of its slack a LIMIT spends is a matter of timing.
- if (paired.error.isEmpty() && !query.contains("LIMIT")) {
+    if (paired.error.isEmpty() && !query.contains("LIMIT")) {
       assertThat(CLUSTER.gateway().stats().tag(tag).rows).as(query).isLessThanOrEqualTo(calls);
     }
     // PostgreSQL tests the conditions in an order of its own, and so fails on other rows.
