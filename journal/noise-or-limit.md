@@ -27,4 +27,4 @@ Medians of 6 or 16 simulated seeds, from 2 to 5 minutes after the change:
 - That hid a later limit of 2, with 30% refused, until a running surplus of refusals made the leader forget the noise.
 
 **Costs.** The dips take about 3% of the rate under heavy noise. Light noise costs a tiny quota more, as the last two rows show. The worst seed of 16 used half of a quota of 50 at 90% in that time.
-[Z3600](bugs/Z3600-owners-collide-at-a-tiny-limit.md) and [Z3601](bugs/Z3601-limit-under-one-a-second.md) stay open.
+[Z3600](bugs/Z3600-owners-collide-at-a-tiny-limit.md) and [Z3601](bugs/Z3601-limit-under-one-a-second.md) were fixed later, each by a mechanism of its own.

@@ -12,4 +12,6 @@ and of a late one are the same. b6bea6cd keeps the second, and `EarlyCancelTest.
 **Considered.** The cancel's connection could be held open for the second, since libpq and pgjdbc wait for its close before they go on. But a watchdog on another thread does not hold up the
 session, whose next statement would then fail for no reason. That is commoner than a cancel, which needs a new connection, overtaking a statement on an open one.
 
+Nor does the time since the last statement tell them apart: a late cancel can be held up on its way for any time, and then arrives in an idle session just before the next statement, exactly as an early one does.
+
 0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.

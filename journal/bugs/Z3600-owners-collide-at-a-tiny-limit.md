@@ -1,8 +1,12 @@
 # Z3600. Several owners collide at a gateway's real limit of a few requests a second
-Status: open
+Status: fixed
 Found by: a developer (a model), on measuring the fix of Z3103
-Test: `NoiseOrLimitTest.severalOwnersKeepToALimitOfOneRequestASecond`
+Test: `NoiseOrLimitTest.severalOwnersKeepToALimitOfOneRequestASecond`, `NoiseOrLimitTest.theQuotaIsUsedAgainOnceATinyLimitLifts`
 
-With a quota of 2,000, four owners and a real limit of 1 a second, the simulated gateway refuses about 60% of requests, and half of the limit is used. At a limit of 10 it refuses 11%. It was 69% and 9% before Z3103's fix.
+With a quota of 2,000, four owners and a real limit of 1 a second, the simulated gateway refused about 60% of requests, and half of the limit was used.
 
-Each owner paces its share alone, so their requests fall into the same second at any rate. Choosing the number of owners by the backed-off rate would cure it, but would move shards at each short outage. That was not tried.
+**Cause.** Each owner paces its share alone, so their requests fall into the same second at any rate.
+
+**Fix.** After 30 seconds with answers at a backed-off rate under 20 a second, `TinyLimit` gives the gateway one owner, until the rate is back at 200. An outage has no answers, so it moves no shards. In six seeds, 1% to 5% are now refused, at 0.77 to 0.96 requests a second.
+
+**Cost.** Shards move twice for each such spell.

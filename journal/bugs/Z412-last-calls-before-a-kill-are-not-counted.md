@@ -9,6 +9,6 @@ After both workers of a job were killed, the gateway had seen 4,029 requests, an
 Workers report what they have sent every so often, and a coordinator saves that every 5 s. Budgets and daily limits hold all the same, since they count a lost node's whole share as spent
 ([K11](K11-killed-coordinator-voids-budgets.md)).
 
-An exact count would need each request to be recorded in the store before it is sent, and a kill between the two would then count one too many. The gap could be narrowed, or shown beside the figure. No fix was tried.
+**No count can be exact.** Recording a request and sending it are two steps. Whichever is first, a kill just after it and a kill just before or after the other can leave the same record, with different counts at the gateway, which cannot be asked. A reply's tokens die with the node in the same way. The gap could be narrowed, or shown beside the figure. No fix was tried.
 
 0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.

@@ -39,6 +39,7 @@ final class Accountant {
   final Reach reach = new Reach();
   private final long firstLedger;
   private final Backoff backoff;
+  private final TinyLimit tinyLimit = new TinyLimit();
   private final Turns turns = new Turns();
   private final Lending lending = new Lending();
   private final Map<Peer, Holding> holdings = new HashMap<>();
@@ -178,6 +179,7 @@ final class Accountant {
     lending.review(demands);
     turns.review(written.quota(), waits);
     reviewRefusals(total);
+    tinyLimit.review(total, backoff.rate());
     // Owners are added for a load that lasts and has clearly grown, since each step moves shards.
     int calledFor = OwnerCount.ownersFor(total, open);
     if (Math.min(calledFor, lastCalledFor) > leastOwners * 5 / 4) {
@@ -221,7 +223,7 @@ final class Accountant {
     if (!quota.equals(written.quota())) {
       leastOwners = 0;
     }
-    return new OwnerCount.Need(quota, leastOwners);
+    return tinyLimit.isFound() ? OwnerCount.Need.ONE_OWNER : new OwnerCount.Need(quota, leastOwners);
   }
 
   List<Peer> writtenOwners() {

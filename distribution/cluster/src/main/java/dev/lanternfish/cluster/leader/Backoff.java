@@ -27,6 +27,9 @@ final class Backoff {
 
   private static final double CAREFUL_CLIMB = 0.008;
 
+  /** Below this rate those steps grow no smaller, since they are already far under one request. */
+  private static final double HASTE_BELOW_RATE = 6;
+
   /**
    * At this multiple of the last cut's rate the limit has plainly lifted, and the climb grows
    * faster.
@@ -75,6 +78,7 @@ final class Backoff {
   private static final int FEW_REQUESTS = 20;
 
   private final Noise noise = new Noise();
+  private final Trickle trickle = new Trickle();
   private @Nullable RefusalSpell spell;
   private @Nullable HeavyNoise heavyNoise;
   private long acceptedInARow;
@@ -92,6 +96,7 @@ final class Backoff {
   private double lastGoodRate;
   private double recentPeak;
   private double climb = FIRST_CLIMB;
+  private long secondsSinceCut;
   private int restSeconds;
   private int uselessCuts;
   private boolean settling;
@@ -123,7 +128,8 @@ final class Backoff {
   /** Called about once a second, with the traffic since the last call. */
   void review(Traffic traffic, double quotaRate) {
     countRuns(traffic.allRefusals());
-    if (followsHeavyNoise(traffic, quotaRate)) {
+    secondsSinceCut++;
+    if (followsTrickle(traffic) || followsHeavyNoise(traffic, quotaRate)) {
       return;
     }
     if (settling) {
@@ -190,6 +196,17 @@ final class Backoff {
     idleSeconds = second.sent() > 0 ? 0 : idleSeconds + 1;
   }
 
+  /** Says whether {@link Trickle} has set the rate. */
+  private boolean followsTrickle(Traffic traffic) {
+    if (!trickle.review(traffic.allRefusals(), heavyNoise != null)) {
+      return false;
+    }
+    forgetLimit();
+    heavyNoise = null;
+    rate = trickle.rate();
+    return true;
+  }
+
   /** Says whether {@link HeavyNoise} has set the rate. */
   private boolean followsHeavyNoise(Traffic traffic, double quotaRate) {
     boolean calm = acceptedInARow >= CALM_REQUESTS || idleSeconds >= IDLE_SECONDS;
@@ -240,13 +257,19 @@ final class Backoff {
     rateBeforeCut = rate;
     rate = Math.min(allowed, Math.max(least, ceiling * BELOW_CEILING));
     rateAfterCut = rate;
-    climb = shut ? FASTEST_CLIMB : FIRST_CLIMB;
-    double longestRest = LONGEST_REST_SECONDS * Math.clamp(LOW_RATE / rate, 1, LOW_RATE);
+    climb = shut ? FASTEST_CLIMB : FIRST_CLIMB * haste();
+    // A ceiling that has held only briefly may be a moment's noise, and earns no longer a rest.
+    double longestRest = Math.min(secondsSinceCut, LONGEST_REST_SECONDS * Math.clamp(LOW_RATE / rate, 1, LOW_RATE));
+    secondsSinceCut = 0;
     restSeconds =
         wasTry ? (int) Math.min(longestRest, REQUESTS_PER_REFUSAL * traffic.refused() / rate) : 0;
     lastGoodRate = 0;
     recentPeak = 0;
     settling = true;
+  }
+
+  private double haste() {
+    return Math.max(1, HASTE_BELOW_RATE / rate);
   }
 
   private void raise(double quotaRate) {
@@ -257,7 +280,7 @@ final class Backoff {
     rate *= 1 + climb;
     boolean nearCeiling = Math.abs(rate - ceiling) < NEAR_CEILING * ceiling;
     climb *= rate > FAR_PAST_CUT * rateAfterCut ? FREE_CLIMB_GROWTH : CLIMB_GROWTH;
-    climb = Math.min(climb, nearCeiling ? CAREFUL_CLIMB : FASTEST_CLIMB);
+    climb = Math.min(climb, nearCeiling ? CAREFUL_CLIMB * haste() : FASTEST_CLIMB);
     if (rate >= quotaRate) {
       rate = UNLIMITED;
       lastGoodRate = 0;

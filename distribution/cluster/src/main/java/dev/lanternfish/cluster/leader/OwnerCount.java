@@ -43,7 +43,9 @@ public record OwnerCount(long requestsPerOwner) {
    *
    * @param forTraffic how many its traffic has called for
    */
-  record Need(Quota quota, int forTraffic) {}
+  record Need(Quota quota, int forTraffic) {
+    static final Need ONE_OWNER = new Need(new Quota(1, Quota.NONE, Quota.NONE, Quota.NONE), 0);
+  }
 
   /** For gateways that share their owners. Small ones add a fraction each. */
   int of(List<Need> group) {

@@ -33,6 +33,11 @@ final class StallRecord {
   /** One pause, however long, is over by the time that it is reported. */
   private static final double MOST_LAG_AT_ONCE = 1.5 * SECOND;
 
+  // However much its peers stall, it is slow if it runs for under this part of their time in so many
+  // measurements in a row.
+  private static final double STARVED_BELOW = 0.25;
+  private static final int SLOW_AT_STARVED = 5;
+
   /** This much lag starts a slow worker's probation again. */
   private static final double RELAPSE_AT_LAG = 0.5 * SECOND;
 
@@ -57,6 +62,7 @@ final class StallRecord {
   private long stalled;
 
   private double lag;
+  private int starvedInARow;
   private @Nullable Resource slowedBy;
   private long laggedAt;
   private long probation = FIRST_PROBATION;
@@ -123,6 +129,9 @@ final class StallRecord {
     double limit =
         slowedBy == null ? SLOW_AT_LAG + LAG_PER_PEERS_SHARE * peersShare : RELAPSE_AT_LAG;
     lag = Math.clamp(lag + Math.min(stalled - tolerated, MOST_LAG_AT_ONCE), 0, limit);
+    boolean starved = elapsed - stalled < STARVED_BELOW * (1 - peersShare) * elapsed;
+    starvedInARow = starved ? starvedInARow + 1 : 0;
+    lag = starvedInARow >= SLOW_AT_STARVED ? limit : lag;
     laggedAt = lag >= limit ? now : laggedAt;
     return slowedBy == null ? lag >= limit : now - laggedAt < probation;
   }

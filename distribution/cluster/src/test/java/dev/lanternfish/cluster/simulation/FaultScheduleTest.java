@@ -3,13 +3,13 @@ package dev.lanternfish.cluster.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.simulation.Schedule.Outcome;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code -Dschedules=N} runs more seeds, and {@code -DfirstSeed=S} starts elsewhere. */
 class FaultScheduleTest {
@@ -33,15 +33,10 @@ class FaultScheduleTest {
         .isEmpty();
   }
 
-  @Test
-  @KnownBug("K26")
-  void theQuotaIsKeptAndUsedForTheOneSeedThatIsKnownToFail() {
-    assertThat(Schedule.run(6440, Bug.NONE).violations()).isEmpty();
-  }
-
-  @Test
-  void theQuotaIsKeptAndUsedForASeedThatOnceFailed() {
-    assertThat(Schedule.run(5804, Bug.NONE).violations()).isEmpty();
+  @ParameterizedTest
+  @ValueSource(longs = {5804, 6440, 13676})
+  void theQuotaIsKeptAndUsedForASeedThatOnceFailed(long seed) {
+    assertThat(Schedule.run(seed, Bug.NONE).violations()).isEmpty();
   }
 
   @Test

@@ -38,8 +38,8 @@ final class ModelGateway {
     this.refusalsCount = refusalsCount;
   }
 
-  void takeOneEvery(long seconds) {
-    limit(1, false);
+  void takeInAny(long requests, long seconds) {
+    limit(requests, false);
     windowSeconds = seconds;
   }
 

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.cluster.simulation.ModelGateway.Arrival;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -72,7 +71,6 @@ class NoiseOrLimitTest {
   }
 
   @Test
-  @KnownBug("Z3603")
   void briefNoiseLeavesNoLongCrawl() {
     for (long seed = 0; seed < 30; seed++) {
       World world = afterNoise(seed, 0.5, 10);
@@ -82,17 +80,31 @@ class NoiseOrLimitTest {
   }
 
   @Test
-  @KnownBug("Z3600")
   void severalOwnersKeepToALimitOfOneRequestASecond() {
     assertThat(results(2000, 4, world -> world.gateway.limit(1, false)))
         .allMatch(each -> each.refusedShare() < 0.1);
   }
 
-  @Test
-  @KnownBug("Z3601")
-  void aLimitUnderOneRequestASecondIsFound() {
-    assertThat(results(20, 1, world -> world.gateway.takeOneEvery(3)))
-        .allMatch(each -> each.refusedShare() < 0.2);
+  @ParameterizedTest
+  @CsvSource({"1, 3", "1, 10", "20, 60", "5, 60", "40, 60"})
+  void aLimitUnderOneRequestASecondIsFound(long requests, long seconds) {
+    assertThat(results(20, 1, world -> world.gateway.takeInAny(requests, seconds)))
+        .allMatch(each -> each.refusedShare() < 0.2 && each.sentPerSecond() > 0.6 * requests / seconds);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"20, 1, 3", "2000, 4, 1", "2000, 4, 3"})
+  void theQuotaIsUsedAgainOnceATinyLimitLifts(long quota, int workers, long seconds) {
+    Consumer<World> lifting =
+        world -> {
+          world.gateway.takeInAny(1, seconds);
+          world.time.runFor(300 * SECOND);
+          world.gateway.limit(Long.MAX_VALUE, false);
+          world.time.runFor(150 * SECOND);
+        };
+    for (long seed = 0; seed < 2; seed++) {
+      assertThat(after(seed, quota, workers, lifting).gateway.inLast(SECOND)).hasSizeGreaterThan((int) (0.9 * quota));
+    }
   }
 
   private static World afterNoise(long seed, double share, long seconds) {
@@ -124,12 +136,17 @@ class NoiseOrLimitTest {
     return LongStream.range(0, SEEDS).mapToObj(seed -> run(seed, quota, workers, trouble)).toList();
   }
 
-  private static Result run(long seed, long quota, int workers, Consumer<World> trouble) {
+  private static World after(long seed, long quota, int workers, Consumer<World> trouble) {
     var world = new World(seed, Bug.NONE, OwnerCount.DEFAULT, Scenario.perSecond(quota));
     world.start(1, workers);
     Sender.install(world, () -> 100, MILLISECOND);
     world.time.runFor(8 * SECOND);
     trouble.accept(world);
+    return world;
+  }
+
+  private static Result run(long seed, long quota, int workers, Consumer<World> trouble) {
+    World world = after(seed, quota, workers, trouble);
     world.time.runFor(2 * MEASURED_SECONDS * SECOND);
     List<Arrival> sent = world.gateway.inLast(MEASURED_SECONDS * SECOND);
     double refused = sent.stream().filter(Arrival::refused).count();

@@ -11,6 +11,7 @@ import dev.lanternfish.core.model.Quota;
 import java.time.Duration;
 import java.util.List;
 import java.util.SplittableRandom;
+import java.util.function.UnaryOperator;
 
 /**
  * One seeded run: a small cluster under full load meets faults, heals, and must return to its full
@@ -34,6 +35,7 @@ final class Schedule {
   }
 
   private static final long MEAN_LATENCY = 300 * MILLISECOND;
+  private static final long FIRST_PROBATION = 60 * SECOND;
 
   private final long seed;
   private final SplittableRandom random;
@@ -158,9 +160,17 @@ final class Schedule {
   }
 
   private void checkMembers() {
+    if (world.leader().node().control.members().stream().anyMatch(Member::isSlow)) {
+      checkMembers(member -> member.withSlowedBy(null));
+      world.time.runFor(FIRST_PROBATION);
+    }
+    checkMembers(member -> member);
+  }
+
+  private void checkMembers(UnaryOperator<Member> compared) {
     List<Member> all = world.machines.stream().map(machine -> machine.node().member).toList();
     for (Machine machine : world.machines) {
-      List<Member> seen = machine.node().control.members();
+      List<Member> seen = machine.node().control.members().stream().map(compared).toList();
       world.check(seen.equals(all), "%s sees %s as the members", machine.name, seen);
     }
   }

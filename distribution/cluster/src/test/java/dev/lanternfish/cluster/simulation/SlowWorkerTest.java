@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Resource;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +51,6 @@ class SlowWorkerTest extends Scenario {
   }
 
   @Test
-  @KnownBug("Z2037")
   void aStarvedOwnerHoldsCallsForUnderTenSecondsOnBusyMachines() {
     startWarm(100, 6);
     Machine victim = owners().getFirst();

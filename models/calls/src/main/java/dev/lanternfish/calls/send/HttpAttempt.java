@@ -42,6 +42,9 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
 
   private record Payer(Account account, SiteTally site) {}
 
+  /** What a payer was charged as it left the open request. */
+  private record Advance(Account account, Bill bill) {}
+
   private final Request request;
   private final Permits.Permit permit;
   private final long spareTokens;
@@ -50,6 +53,7 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
   private final Observer observer;
   private final long sentAt;
   private @Nullable Payer payer;
+  private @Nullable Advance advance;
   private Runnable hangUp = () -> {};
   private boolean arrived;
 
@@ -96,7 +100,8 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
       pay(Bill.NOTHING);
       payer = new Payer(heir, site);
     } else {
-      pay(request.load().unread(model()));
+      advance = new Advance(payer.account(), request.load().unread(model()));
+      pay(advance.bill());
     }
   }
 
@@ -197,6 +202,9 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
     if (payer != null) {
       payer.account().settle(payer.site(), reserved, bill);
       payer = null;
+    } else if (advance != null) {
+      advance.account().correct(model(), advance.bill(), bill);
+      advance = null;
     }
   }
 

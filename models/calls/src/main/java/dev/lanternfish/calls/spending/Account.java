@@ -13,6 +13,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
+import dev.lanternfish.core.model.CallStats;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,6 +48,7 @@ public final class Account {
   private final StatementContext statement;
   private final StatementLeases.Lease lease;
   private final Runnable reportSoon;
+  private final Consumer<Reports.Correction> corrections;
   private final Map<CallSite, SiteTally> tallies = new LinkedHashMap<>();
   private @Nullable Spender spender;
   private Reports.@Nullable Report acknowledged;
@@ -68,7 +71,8 @@ public final class Account {
   private boolean failed;
   private boolean ended;
 
-  Account(long id, StatementContext statement, StatementLeases.Lease lease, Runnable reportSoon) {
+  Account(long id, StatementContext statement, StatementLeases.Lease lease, Runnable reportSoon, Consumer<Reports.Correction> corrections) {
+    this.corrections = corrections;
     this.id = id;
     this.statement = statement;
     this.lease = lease;
@@ -161,6 +165,14 @@ public final class Account {
     reservedCost = --open == 0 ? 0 : reservedCost - worstCase.cost();
     if (stuckOn != null) {
       reportSoon();
+    }
+  }
+
+  /** Puts the day's usage right for a request that outlived the statement. */
+  public void correct(Model model, Bill estimate, Bill real) {
+    var more = new CallStats(0, 0, 0, 0, 0, real.inputTokens() - estimate.inputTokens(), real.outputTokens() - estimate.outputTokens(), real.cost() - estimate.cost());
+    if (!more.equals(CallStats.ZERO)) {
+      corrections.accept(new Reports.Correction(statement, model.name(), more));
     }
   }
 

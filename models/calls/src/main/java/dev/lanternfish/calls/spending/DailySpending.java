@@ -71,6 +71,11 @@ public interface DailySpending {
   /** Counts what the statement has used since the last time. */
   void add(StatementContext statement, String model, CallStats more);
 
+  /** Counts what a reply showed beyond the estimate that the statement ended with. */
+  default void correct(StatementContext statement, String model, CallStats more) {
+    add(statement, model, more);
+  }
+
   /** Sets money aside in place of the statement's last hold. Null if no limit binds its user. */
   @Nullable Hold hold(StatementContext statement, Request request);
 

@@ -36,6 +36,7 @@ public final class Ledgers {
     this.membership = membership;
     this.clock = clock;
     rpc.handle(Reports.REPORT, (peer, reports) -> completedFuture(grant(peer.name(), reports)));
+    rpc.handle(Reports.CORRECT, (_, correction) -> completedFuture(correct(correction)));
   }
 
   public synchronized void reportTo(DailySpending daily) {
@@ -52,6 +53,11 @@ public final class Ledgers {
     return open.get(statement) instanceof StatementLedger ledger
         ? ledger.pace(clock.getAsLong())
         : Bottleneck.NO_CALLS;
+  }
+
+  private synchronized boolean correct(Reports.Correction correction) {
+    daily.correct(correction.statement(), correction.model(), correction.more());
+    return true;
   }
 
   private synchronized Reports.Grants grant(String worker, Reports batch) {

@@ -3,6 +3,7 @@ package dev.lanternfish.calls.spending;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.net.Method;
+import dev.lanternfish.core.statement.StatementContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,13 @@ record Reports(long sequence, List<Report> reports) {
   /** From a coordinator to a node: end this statement's accounts and report them. */
   static final Method<String, Settlement> SETTLE =
       new Method<>("calls.settle-2", String.class, Settlement.class, Duration.ofSeconds(1));
+
+  /** From a node to a coordinator, once for each such request. */
+  static final Method<Correction, Boolean> CORRECT =
+      new Method<>("calls.correct", Correction.class, Boolean.class, Duration.ofSeconds(10));
+
+  /** What a reply showed beyond the estimate that its statement ended with. It may be negative. */
+  record Correction(StatementContext statement, String model, CallStats more) {}
 
   /**
    * @param asked the owners that the node has just begun to ask, who may not have reported yet

@@ -4,6 +4,7 @@ import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.model.Quota;
 import org.junit.jupiter.api.Test;
 
 /** Calls that are under way when an owner loses its shards, and so its permits. */
@@ -71,6 +72,20 @@ class MovedShardsTest extends Simulated {
 
     assertThat(job.caller.unsent(job.site(0))).isZero();
     world.store.loadingShards = 0;
+    job.finish().assertRight();
+  }
+
+  @Test
+  void aJobOnEightyWorkersGoesOnWhenAnOwnerDies() {
+    start(80, new Quota(2000, 0, 0, 0));
+    Run job = world.job(rows("row", 30_000)).start();
+    world.time.run(3);
+    world.kill(world.workers.get(40));
+    world.time.run(3);
+    int before = gateway.arrivals.size();
+    world.time.run(3);
+
+    assertThat(gateway.arrivals.size() - before).isGreaterThan(5000);
     job.finish().assertRight();
   }
 

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -13,7 +12,6 @@ import org.junit.jupiter.api.Test;
 /** Whom a statement's end involves. */
 class SettlementTest extends Simulated {
   @Test
-  @KnownBug("Z1151")
   void aReplyIsCountedInFullAfterItsBuyerWasCancelled() {
     gateway.slowdown = _ -> 3;
     List<String> texts = List.of("CUTOFF row");

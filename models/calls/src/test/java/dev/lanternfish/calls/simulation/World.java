@@ -53,6 +53,10 @@ final class World implements AutoCloseable {
   /** What the ledgers passed on to the daily totals. */
   CallStats daily = CallStats.ZERO;
 
+  /** The part of that which came for requests that outlived their statements. */
+  CallStats corrections = CallStats.ZERO;
+
+
   Bug bug = Bug.NONE;
 
   /** Whether the two gateways are two keys to one service. */
@@ -214,6 +218,12 @@ final class World implements AutoCloseable {
     @Override
     public void add(StatementContext statement, String model, CallStats more) {
       daily = daily.plus(more);
+    }
+
+    @Override
+    public void correct(StatementContext statement, String model, CallStats more) {
+      corrections = corrections.plus(more);
+      DailySpending.super.correct(statement, model, more);
     }
 
     @Override

@@ -52,7 +52,7 @@ class AccountTest {
 
   private int urgentReports;
   private final Account account =
-      new Account(1, STATEMENT, new ValidLease(), () -> urgentReports++);
+      new Account(1, STATEMENT, new ValidLease(), () -> urgentReports++, _ -> {});
 
   private boolean reportsAgainAfterAnEmptyGrant() {
     account.granted(account.report(), new Reports.Grant(Amount.ZERO, List.of(), false, 1, null));

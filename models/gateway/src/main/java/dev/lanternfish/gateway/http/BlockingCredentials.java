@@ -73,7 +73,7 @@ public final class BlockingCredentials implements AutoCloseable {
     if (status == 401 && gateway.oauth() != null && onLoop(this::target).orElse(null) != used) {
       throw new ConnectException("its access token was revoked");
     }
-    if (status == 401
+    if (KeyFile.mayRefuseKey(status)
         && gateway.apiKeyFile() != null
         && onLoop(() -> credentials.hasOtherKeyThan(used))) {
       throw new ConnectException("its key was replaced");

@@ -48,9 +48,14 @@ final class KeyFile {
 
       @Override
       public boolean excuses(int status) {
-        return status == 401 && !key.equals(choose(null));
+        return isOutOfDate(key, status);
       }
     };
+  }
+
+  /** The accepted key's 400 or 403 is passed on, or a bad row would go to and fro for ever. */
+  private synchronized boolean isOutOfDate(String key, int status) {
+    return (status == 401 || (mayRefuseKey(status) && !key.equals(accepted))) && !key.equals(choose(null));
   }
 
   private synchronized void note(String key, int status) {
@@ -58,9 +63,15 @@ final class KeyFile {
       accepted = key;
     } else if (status == 401 && key.equals(accepted)) {
       accepted = null;
-    } else if (status == 401 && key.equals(newest)) {
+    } else if (mayRefuseKey(status) && key.equals(accepted)) {
+      refused = null;
+    } else if (mayRefuseKey(status) && key.equals(newest)) {
       refused = key;
       refusedAt = System.nanoTime();
     }
+  }
+
+  static boolean mayRefuseKey(int status) {
+    return status == 400 || status == 401 || status == 403;
   }
 }

@@ -10,6 +10,7 @@ import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.knownbugs.KnownBug;
 import java.util.Collections;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
@@ -25,6 +26,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Plain SQL in the corners where it has been seen to differ from PostgreSQL. */
 @Timeout(120)
 class CornersTest {
+  private static final Pattern ACTUAL_ROWS = Pattern.compile("actual rows (\\d+)");
   private static final String NUMBERS = "(SELECT kid FROM kinds WHERE kind = 'number')";
 
   @AutoClose private static final TestCluster CLUSTER = TestCluster.startCheckingPasses(1);
@@ -307,8 +309,16 @@ class CornersTest {
 
   @Test
   void aSubqueryWithNoEqualityStopsAtItsLimit() throws Exception {
-    assertAgrees(
-        "SELECT count((SELECT b.id FROM big b WHERE b.x <> a.x LIMIT 1)) FROM big a", "10s");
+    String query = "SELECT count((SELECT b.id FROM big b WHERE b.x <> a.x LIMIT 1)) FROM big a";
+    assertAgrees(query, "10s");
+
+    try (Sql sql = CLUSTER.connect()) {
+      String plan = sql.rows("EXPLAIN ANALYZE " + query).toString();
+      assertThat(ACTUAL_ROWS.matcher(plan).results().map(rows -> Long.parseLong(rows.group(1))))
+          .as("the rows of each step, where all pairs are 20 billion")
+          .isNotEmpty()
+          .allMatch(rows -> rows <= 1_000_000);
+    }
   }
 
   @ParameterizedTest

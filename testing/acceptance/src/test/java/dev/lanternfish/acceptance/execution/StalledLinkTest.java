@@ -140,6 +140,12 @@ class StalledLinkTest {
       await("a reason")
           .atMost(Duration.ofSeconds(35))
           .until(() -> sql.number("SELECT count(waiting_for) FROM system.jobs") == 1);
+      for (long sent; (sent = model.client().stats().arrivals) < 2000; ) {
+        long before = sent;
+        await("another call, or a reason why there is none")
+            .atMost(Duration.ofSeconds(20))
+            .until(() -> model.client().stats().arrivals > before || sql.number("SELECT count(waiting_for) FROM system.jobs") == 1);
+      }
       await("the commit")
           .atMost(Duration.ofSeconds(150))
           .until(

@@ -360,6 +360,26 @@ class LimitsInUseTest {
   }
 
   @Test
+  @KnownBug("Z2039")
+  void aJobOutlivesAMoveThatRaisesALimitAndRenamesItsModel() throws Exception {
+    define("renamed", model.url(), "requests_per_second = 50");
+    sql.run("SUBMIT JOB renamed AS CREATE TABLE renamed AS " + answers("renamed", 1500));
+    awaitArrivals(20);
+    try (var next =
+        new ScriptedGateway(
+            request ->
+                request.body().get("model").asText().equals("new-name")
+                    ? Reply.answer("fine", 5)
+                    : Reply.error(404, "The model does not exist"))) {
+      sql.run("ALTER GATEWAY renamed SET (url = '%s', requests_per_second = 400)".formatted(next.url()));
+      sql.run("ALTER MODEL renamed SET (name = 'new-name')");
+
+      await().atMost(Duration.ofSeconds(90)).until(() -> sql.number("SELECT count(*) FROM system.jobs WHERE state = 'running'") == 0);
+      assertThat(sql.rows("SELECT state FROM system.jobs WHERE name = 'renamed'")).containsExactly(List.of("committed"));
+    }
+  }
+
+  @Test
   void oneThatHasMovedTakesTheOptionsThatAreSetNext() throws Exception {
     define("follows", model.url(), "requests_per_second = 50");
     submit("follows");

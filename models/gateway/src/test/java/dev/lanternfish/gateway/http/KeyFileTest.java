@@ -1,0 +1,53 @@
+package dev.lanternfish.gateway.http;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Quota;
+import java.net.URI;
+import java.time.Duration;
+import java.util.UUID;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class KeyFileTest {
+  private final KeyFile keys =
+      KeyFile.of(
+          new Gateway("main", URI.create("http://127.0.0.1/v1"), new Quota(0, 0, 0, 0), null, Duration.ofMinutes(1), Gateway.Http.AUTO),
+          UUID.randomUUID().toString());
+
+  @BeforeEach
+  void replaceAnAcceptedKey() {
+    isSentAgainAfter(keys.choose("old"), 200);
+    keys.choose("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 401, 403})
+  void theFormerKeyServesUntilItIsRefusedToo(int status) {
+    assertThat(isSentAgainAfter("new", status)).isTrue();
+    assertThat(isSentAgainAfter("old", 200)).isFalse();
+    assertThat(keys.choose("new")).isEqualTo("old");
+
+    isSentAgainAfter("old", status);
+    assertThat(keys.choose("new")).isEqualTo("new");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {400, 403})
+  void aRowThatBothKeysFailOnGetsItsRefusal(int status) {
+    isSentAgainAfter("new", status);
+    assertThat(isSentAgainAfter("old", status)).isFalse();
+
+    isSentAgainAfter("new", 200);
+    assertThat(isSentAgainAfter("new", status)).isFalse();
+    assertThat(keys.choose("new")).isEqualTo("new");
+  }
+
+  private boolean isSentAgainAfter(String key, int status) {
+    Target.StatusListener listener = keys.listenerFor(key);
+    listener.drew(status);
+    return listener.excuses(status);
+  }
+}
