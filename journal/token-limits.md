@@ -13,7 +13,7 @@ faster, but a run of long answers would then pass the limit before anything coul
 ## Open requests
 
 No client knows a text's count before the gateway gives it, and estimates from earlier texts [passed the limit](bugs/Z2022-denser-texts-pass-a-token-limit.md). So at each send, the minute's settled tokens and the most that its open requests can count must fit the limit.
-That is also all that is needed: the pace still goes by the estimate, and the room comes back with the reply. With answers of t seconds, and a most that is k times the count, 60 / (60 + (k - 1) t) of the limit is used. A gateway with no token limit, as in the reference job, loses nothing.
+That is also all that is needed: the pace still goes by the estimate, and the room comes back with the reply. With answers of t seconds, and a most that is k times the count, 60 / (60 + (k - 1) t) of the limit is used, less k - 1 times one request. A gateway with no token limit, as in the reference job, loses nothing.
 
 | Option | Verdict |
 |---|---|
@@ -21,6 +21,17 @@ That is also all that is needed: the pace still goes by the estimate, and the ro
 | The same, up to a twentieth of the limit | Not built. It holds only where answers are quick, and there it saves nothing |
 | A bound from the kinds of character | Not built. Random letters take over twice the tokens of English, and look the same by kind |
 | The model's own tokenizer | Not built. It would cost nothing, but is unknown for many models, and for any alias |
+
+An independent tester (a model) measured the use on three workers, at four bytes a token. No case passed the limit.
+
+| Limit | Texts | Answers | Before | After |
+|---|---|---|---|---|
+| 3 million | 4 kB | 0.3 s, and 1% of 20 to 40 s | 98.6% | 94.6% |
+| 1 million | 500 bytes | The same | 93.3% | 89.2% |
+| 300,000 | 500 bytes | 2 s | 92.9% | 80.1% |
+| 1 million | 500 bytes, embedded | 0.3 s | 98% | 88% |
+| 200,000 | 40 kB | 0.3 s | 96% | 80% |
+| 30,000 | 2 kB; 8 kB; 30 kB | 0.3 s | 99%; 96%; 76% | 93%; 75%; 25% |
 
 The first was once undone because four cases of `QuotaUseTest` failed. Their stand-in for the permits counted the spare tokens toward the pace, which the real permits never did. It now has a minute's window instead, and those cases pass unchanged.
 

@@ -13,3 +13,5 @@ A correlated `LIMIT` still joined the inner table with all distinct outer values
 The numbering stays, so a join that gives more, as one that spills does, is still right. The first test was cancelled after 3 s, and six such queries now take 1 to 2 s each, PostgreSQL's run included. No tester has tried this part.
 
 With an `ORDER BY`, or a condition that few pairs pass, every pair is tried, as in PostgreSQL without an index. What is left is [Z3568](Z3568-limit-over-a-join-makes-every-pair.md).
+
+The first test's 3 s became 10 s for busy machines. It now also requires that no step of the plan gives over a million rows. The join gives 400,008, of 20 billion pairs.

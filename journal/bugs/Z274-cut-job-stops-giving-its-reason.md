@@ -9,3 +9,5 @@ Once the tester's cut had healed, the job committed the right rows and paid for 
 
 The stall was noted all along, but by a worker that only asks. Such an account sent a report only when it had changed, and the ledger forgets a waiting node that has been silent for 3 s. Now every account that waits keeps reporting.
 The finder's script gives the reason in all 15 looks after the first.
+
+Since [Z2033](Z2033-cut-off-owner-keeps-its-gateway.md) the job goes on, so no reason lasts the 12 s that the test once required. It now requires a call or a reason within every 20 s, until all calls are made.

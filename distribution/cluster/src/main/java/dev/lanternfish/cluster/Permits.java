@@ -99,6 +99,9 @@ public interface Permits {
      */
     default void produced(long outputTokens) {}
 
+    /** No reply will give the count, so the spare tokens stay in the window once it is settled. */
+    default void keepSpare() {}
+
     /** As {@link #settle}, for a request whose slot the gateway may free only a moment later. */
     default void hungUp(long tokens) {
       settle(tokens);

@@ -12,6 +12,7 @@ import dev.lanternfish.core.model.Quota;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 class SpareTokensTest {
@@ -23,9 +24,10 @@ class SpareTokensTest {
 
   private long now;
 
-  @Test
-  void thePaceStaysEvenWhenTheFirstRequestsHoldThem() {
-    var permits = new LeasedPermits(() -> now);
+  private final LeasedPermits permits = new LeasedPermits(() -> now);
+
+  @BeforeEach
+  void lease() {
     permits.renew(
         new Allowance(
             Amounts.of(
@@ -47,6 +49,29 @@ class SpareTokensTest {
             null),
         1,
         Long.MAX_VALUE);
+  }
+
+  @Test
+  void thoseOfUnansweredRequestsTakeRoomButNoTime() {
+    Deque<Permits.Permit> open = new ArrayDeque<>();
+    for (; open.size() < 100; now += 10 * MILLISECOND) {
+      if (permits.tryAcquire(TOKENS, 3 * TOKENS) instanceof Permits.Permit permit) {
+        permit.delivered();
+        open.add(permit);
+      }
+    }
+    for (Permits.Permit permit : open) {
+      permit.keepSpare();
+      permit.hungUp(TOKENS);
+    }
+    now += SECOND;
+
+    assertThat(permits.tryAcquire(TOKENS, 200 * TOKENS)).isNull();
+    assertThat(permits.tryAcquire(TOKENS, 199 * TOKENS)).isNotNull();
+  }
+
+  @Test
+  void thePaceStaysEvenWhenTheFirstRequestsHoldThem() {
     Deque<Open> open = new ArrayDeque<>();
     int[] sentBySecond = new int[50];
 

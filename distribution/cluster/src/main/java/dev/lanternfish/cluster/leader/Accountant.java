@@ -223,7 +223,9 @@ final class Accountant {
     if (!quota.equals(written.quota())) {
       leastOwners = 0;
     }
-    return tinyLimit.isFound() ? OwnerCount.Need.ONE_OWNER : new OwnerCount.Need(quota, leastOwners);
+    return tinyLimit.isFound()
+        ? OwnerCount.Need.ONE_OWNER
+        : new OwnerCount.Need(quota, leastOwners);
   }
 
   List<Peer> writtenOwners() {

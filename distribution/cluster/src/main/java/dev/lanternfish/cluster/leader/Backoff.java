@@ -259,7 +259,8 @@ final class Backoff {
     rateAfterCut = rate;
     climb = shut ? FASTEST_CLIMB : FIRST_CLIMB * haste();
     // A ceiling that has held only briefly may be a moment's noise, and earns no longer a rest.
-    double longestRest = Math.min(secondsSinceCut, LONGEST_REST_SECONDS * Math.clamp(LOW_RATE / rate, 1, LOW_RATE));
+    double longestRest =
+        Math.min(secondsSinceCut, LONGEST_REST_SECONDS * Math.clamp(LOW_RATE / rate, 1, LOW_RATE));
     secondsSinceCut = 0;
     restSeconds =
         wasTry ? (int) Math.min(longestRest, REQUESTS_PER_REFUSAL * traffic.refused() / rate) : 0;

@@ -33,7 +33,8 @@ final class StallRecord {
   /** One pause, however long, is over by the time that it is reported. */
   private static final double MOST_LAG_AT_ONCE = 1.5 * SECOND;
 
-  // However much its peers stall, it is slow if it runs for under this part of their time in so many
+  // However much its peers stall, it is slow if it runs for under this part of their time in so
+  // many
   // measurements in a row.
   private static final double STARVED_BELOW = 0.25;
   private static final int SLOW_AT_STARVED = 5;

@@ -83,7 +83,8 @@ final class Trickle {
       rate *= 1 + climb;
       climb *= CLIMB_GROWTH;
     }
-    boolean useless = lately.share() >= HEAVY_SHARE && minute(1).share() >= HEAVY_SHARE && second.refused() > 0;
+    boolean useless =
+        lately.share() >= HEAVY_SHARE && minute(1).share() >= HEAVY_SHARE && second.refused() > 0;
     if (rate >= LIFTED_AT_RATE || lately.accepted() > MINUTE || lately.sent() == 0 || useless) {
       secondsBetweenTrials = useless ? 2 * Math.max(2 * MINUTE, secondsBetweenTrials) : 0;
       setActive(false);
@@ -103,7 +104,9 @@ final class Trickle {
   }
 
   private static boolean trickles(Refusals minute, boolean mayBeNoise) {
-    return minute.share() >= (mayBeNoise ? SHARE_BEYOND_NOISE : HEAVY_SHARE) && minute.accepted() >= LEAST_ACCEPTED && minute.accepted() <= MOST_ACCEPTED;
+    return minute.share() >= (mayBeNoise ? SHARE_BEYOND_NOISE : HEAVY_SHARE)
+        && minute.accepted() >= LEAST_ACCEPTED
+        && minute.accepted() <= MOST_ACCEPTED;
   }
 
   private Refusals minute(long ago) {

@@ -252,6 +252,7 @@ public final class LeasedPermits implements Permits {
     private final long validUntil;
     private Meter.@Nullable Cooling coolingTokens;
     private long produced;
+    private long keptSpare;
     private boolean finished;
 
     Taken(
@@ -333,6 +334,13 @@ public final class LeasedPermits implements Permits {
     }
 
     @Override
+    public void keepSpare() {
+      synchronized (LeasedPermits.this) {
+        keptSpare = tokens - estimate;
+      }
+    }
+
+    @Override
     public void finished() {
       settle(estimate);
     }
@@ -352,7 +360,8 @@ public final class LeasedPermits implements Permits {
         if (!finished) {
           finished = true;
           long now = clock.getAsLong();
-          meter(QuotaLimit.TOKENS_PER_MINUTE).settle(startCooling(now, 0), tokens, counted, now);
+          meter(QuotaLimit.TOKENS_PER_MINUTE)
+              .settle(startCooling(now, 0), tokens, counted + keptSpare, now);
           forecast.closed(estimate, tokens, counted);
           tokenPace.correct(counted - paced);
           Meter written = meter(QuotaLimit.OUTPUT_TOKENS_PER_MINUTE);

@@ -89,7 +89,8 @@ class NoiseOrLimitTest {
   @CsvSource({"1, 3", "1, 10", "20, 60", "5, 60", "40, 60"})
   void aLimitUnderOneRequestASecondIsFound(long requests, long seconds) {
     assertThat(results(20, 1, world -> world.gateway.takeInAny(requests, seconds)))
-        .allMatch(each -> each.refusedShare() < 0.2 && each.sentPerSecond() > 0.6 * requests / seconds);
+        .allMatch(
+            each -> each.refusedShare() < 0.2 && each.sentPerSecond() > 0.6 * requests / seconds);
   }
 
   @ParameterizedTest
@@ -103,7 +104,8 @@ class NoiseOrLimitTest {
           world.time.runFor(150 * SECOND);
         };
     for (long seed = 0; seed < 2; seed++) {
-      assertThat(after(seed, quota, workers, lifting).gateway.inLast(SECOND)).hasSizeGreaterThan((int) (0.9 * quota));
+      assertThat(after(seed, quota, workers, lifting).gateway.inLast(SECOND))
+          .hasSizeGreaterThan((int) (0.9 * quota));
     }
   }
 

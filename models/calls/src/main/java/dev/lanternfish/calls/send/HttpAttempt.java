@@ -47,7 +47,6 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
 
   private final Request request;
   private final Permits.Permit permit;
-  private final long spareTokens;
   private final Amount reserved;
   private final Prompt.Decoder decoder;
   private final Observer observer;
@@ -68,14 +67,12 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
   HttpAttempt(
       Request request,
       Permits.Permit permit,
-      long spareTokens,
       Amount reserved,
       Prompt.Decoder decoder,
       Observer observer,
       long now) {
     this.request = request;
     this.permit = permit;
-    this.spareTokens = spareTokens;
     this.reserved = reserved;
     this.decoder = decoder;
     this.observer = observer;
@@ -190,7 +187,10 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
 
   /** A reply that has no usage counts the tokens that were likely. */
   private void finishPermit() {
-    long tokens = request.load().weight(observer.tokenCounting()) + (unanswered ? spareTokens : 0);
+    long tokens = request.load().weight(observer.tokenCounting());
+    if (unanswered) {
+      permit.keepSpare();
+    }
     if (hungUp) {
       permit.hungUp(tokens);
     } else {

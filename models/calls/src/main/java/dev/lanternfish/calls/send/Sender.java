@@ -313,7 +313,7 @@ public final class Sender {
         source, request.load().share(quota) / part, request.calls() / (HeadStart.CALLS * part));
     meters.sent(request.purpose());
     modelLimits.sent(model.remoteName(), now);
-    new HttpAttempt(request, permit, spare, worstCase, encoded.decoder(), observer, now)
+    new HttpAttempt(request, permit, worstCase, encoded.decoder(), observer, now)
         .send(account, source.tally(), transmitter, encoded.post());
     return Step.SENT;
   }

@@ -6,6 +6,7 @@ import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.statement.StatementContext;
 import java.util.ArrayList;
@@ -14,7 +15,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import dev.lanternfish.core.model.CallStats;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,7 +71,12 @@ public final class Account {
   private boolean failed;
   private boolean ended;
 
-  Account(long id, StatementContext statement, StatementLeases.Lease lease, Runnable reportSoon, Consumer<Reports.Correction> corrections) {
+  Account(
+      long id,
+      StatementContext statement,
+      StatementLeases.Lease lease,
+      Runnable reportSoon,
+      Consumer<Reports.Correction> corrections) {
     this.corrections = corrections;
     this.id = id;
     this.statement = statement;
@@ -170,7 +175,16 @@ public final class Account {
 
   /** Puts the day's usage right for a request that outlived the statement. */
   public void correct(Model model, Bill estimate, Bill real) {
-    var more = new CallStats(0, 0, 0, 0, 0, real.inputTokens() - estimate.inputTokens(), real.outputTokens() - estimate.outputTokens(), real.cost() - estimate.cost());
+    var more =
+        new CallStats(
+            0,
+            0,
+            0,
+            0,
+            0,
+            real.inputTokens() - estimate.inputTokens(),
+            real.outputTokens() - estimate.outputTokens(),
+            real.cost() - estimate.cost());
     if (!more.equals(CallStats.ZERO)) {
       corrections.accept(new Reports.Correction(statement, model.name(), more));
     }

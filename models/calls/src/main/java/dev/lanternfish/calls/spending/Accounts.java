@@ -110,13 +110,17 @@ public final class Accounts {
         };
     StatementLeases.Lease lease = cluster.leases().hold(statement, listener);
     Account account =
-        new Account(id, statement, lease, () -> reportSoon(statement.coordinator(), id), this::correct);
+        new Account(
+            id, statement, lease, () -> reportSoon(statement.coordinator(), id), this::correct);
     unsettled.add(account);
     return account;
   }
 
   private void correct(Reports.Correction correction) {
-    cluster.membership().member(correction.statement().coordinator()).ifPresent(member -> rpc.call(member.peer(), Reports.CORRECT, correction));
+    cluster
+        .membership()
+        .member(correction.statement().coordinator())
+        .ifPresent(member -> rpc.call(member.peer(), Reports.CORRECT, correction));
   }
 
   private void ifLive(StatementContext statement, long id, Consumer<Account> action) {

@@ -2,8 +2,8 @@ package dev.lanternfish.calls.spending;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallStats;
-import dev.lanternfish.net.Method;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.net.Method;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;

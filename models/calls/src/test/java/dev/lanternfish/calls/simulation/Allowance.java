@@ -132,6 +132,7 @@ final class Allowance {
       private final long tokens;
       private final long takenAt = time.now();
       private long held;
+      private boolean keepsSpare;
       private boolean finished;
 
       Taken(long tokens) {
@@ -157,10 +158,15 @@ final class Allowance {
       public void delivered() {}
 
       @Override
+      public void keepSpare() {
+        keepsSpare = true;
+      }
+
+      @Override
       public void settle(long counted) {
         if (!finished) {
           count(counted - tokens);
-          hold(counted);
+          hold(keepsSpare ? held : counted);
         }
         finished();
       }

@@ -4,6 +4,7 @@ import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -85,6 +86,15 @@ class DenseTextsTest extends Simulated {
     world.job(rows("word ".repeat(800), 400)).finish().assertRight();
 
     assertThat(busiestMinute()).isBetween(250_000L, 300_000L);
+  }
+
+  @Test
+  @KnownBug("Z4121")
+  void longTextsThatFitOneMinuteTogetherTakeNoLonger() {
+    start(1, new Quota(0, 0, 30_000, 0));
+
+    assertThat(world.job(rows("word ".repeat(6000), 2)).finish().assertRight().seconds)
+        .isLessThan(45);
   }
 
   private long busiestMinute() {

@@ -266,7 +266,8 @@ final class Schedule {
    * A request that nobody read is counted by an estimate, and a dead worker's last ones are lost.
    */
   private void checkBooks() {
-    CallStats books = world.runs.stream().map(Run::stats).reduce(world.corrections, CallStats::plus);
+    CallStats books =
+        world.runs.stream().map(Run::stats).reduce(world.corrections, CallStats::plus);
     assertThat(world.daily.calls()).as("daily totals agree").isEqualTo(books.calls());
     assertThat(world.daily.cost()).isCloseTo(books.cost(), Offset.offset(1e-9));
     if (killed) {

@@ -56,7 +56,6 @@ final class World implements AutoCloseable {
   /** The part of that which came for requests that outlived their statements. */
   CallStats corrections = CallStats.ZERO;
 
-
   Bug bug = Bug.NONE;
 
   /** Whether the two gateways are two keys to one service. */

@@ -55,7 +55,8 @@ final class KeyFile {
 
   /** The accepted key's 400 or 403 is passed on, or a bad row would go to and fro for ever. */
   private synchronized boolean isOutOfDate(String key, int status) {
-    return (status == 401 || (mayRefuseKey(status) && !key.equals(accepted))) && !key.equals(choose(null));
+    return (status == 401 || (mayRefuseKey(status) && !key.equals(accepted)))
+        && !key.equals(choose(null));
   }
 
   private synchronized void note(String key, int status) {

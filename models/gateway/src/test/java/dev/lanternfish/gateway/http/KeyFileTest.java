@@ -14,7 +14,13 @@ import org.junit.jupiter.params.provider.ValueSource;
 class KeyFileTest {
   private final KeyFile keys =
       KeyFile.of(
-          new Gateway("main", URI.create("http://127.0.0.1/v1"), new Quota(0, 0, 0, 0), null, Duration.ofMinutes(1), Gateway.Http.AUTO),
+          new Gateway(
+              "main",
+              URI.create("http://127.0.0.1/v1"),
+              new Quota(0, 0, 0, 0),
+              null,
+              Duration.ofMinutes(1),
+              Gateway.Http.AUTO),
           UUID.randomUUID().toString());
 
   @BeforeEach

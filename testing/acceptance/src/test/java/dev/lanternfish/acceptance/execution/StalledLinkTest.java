@@ -144,7 +144,10 @@ class StalledLinkTest {
         long before = sent;
         await("another call, or a reason why there is none")
             .atMost(Duration.ofSeconds(20))
-            .until(() -> model.client().stats().arrivals > before || sql.number("SELECT count(waiting_for) FROM system.jobs") == 1);
+            .until(
+                () ->
+                    model.client().stats().arrivals > before
+                        || sql.number("SELECT count(waiting_for) FROM system.jobs") == 1);
       }
       await("the commit")
           .atMost(Duration.ofSeconds(150))

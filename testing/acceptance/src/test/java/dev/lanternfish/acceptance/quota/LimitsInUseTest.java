@@ -371,11 +371,16 @@ class LimitsInUseTest {
                 request.body().get("model").asText().equals("new-name")
                     ? Reply.answer("fine", 5)
                     : Reply.error(404, "The model does not exist"))) {
-      sql.run("ALTER GATEWAY renamed SET (url = '%s', requests_per_second = 400)".formatted(next.url()));
+      sql.run(
+          "ALTER GATEWAY renamed SET (url = '%s', requests_per_second = 400)"
+              .formatted(next.url()));
       sql.run("ALTER MODEL renamed SET (name = 'new-name')");
 
-      await().atMost(Duration.ofSeconds(90)).until(() -> sql.number("SELECT count(*) FROM system.jobs WHERE state = 'running'") == 0);
-      assertThat(sql.rows("SELECT state FROM system.jobs WHERE name = 'renamed'")).containsExactly(List.of("committed"));
+      await()
+          .atMost(Duration.ofSeconds(90))
+          .until(() -> sql.number("SELECT count(*) FROM system.jobs WHERE state = 'running'") == 0);
+      assertThat(sql.rows("SELECT state FROM system.jobs WHERE name = 'renamed'"))
+          .containsExactly(List.of("committed"));
     }
   }
 
