@@ -52,3 +52,4 @@ A column is text if its sample had no value, or if any load had words there. A c
 
 A load now takes a digest of each local file that it records, before it writes. That is one more read on the coordinator, by one thread. A job keeps them for its later runs.
 Counting a moved tag as a change was rejected, since `chmod` would then load files twice under `reload`. After a `chmod`, each coordinator reads a file once more, and remembers that it is unchanged.
+A file with a moved tag and no digest [fails the load](bugs/Z3186-old-record-has-no-digest.md).

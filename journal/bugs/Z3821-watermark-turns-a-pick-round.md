@@ -5,4 +5,4 @@ Test: `PickedLoadsTest.theLeastLeavesABacklogAndTheGreatestSupersedes`
 
 A `max()` or an `ORDER BY ... DESC` anywhere in the subquery counted as picking the newest, even on another table. 0.4.0 lost the backlog too. Only orders on the new files now count.
 
-The test was seen to fail first. [The design](../files-that-count-as-loaded.md) has the rule and its cost.
+The test was seen to fail first, and the tester's script now passes, on local files. [The design](../files-that-count-as-loaded.md) has the rule and its cost.

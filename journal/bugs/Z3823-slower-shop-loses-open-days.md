@@ -5,4 +5,4 @@ Test: `PickedLoadsTest.aSlowerShopKeepsItsOpenDays`, `PickedLoadsTest.aFileThatN
 
 Every file up to the latest loser counted as superseded, whatever its shop. 0.4.0 lost them too. Now just those do that repeats of the statement would load.
 
-The test was seen to fail first. [The design](../files-that-count-as-loaded.md) has the rule and its cost.
+The test was seen to fail first, and the tester's script now passes, on local files. [The design](../files-that-count-as-loaded.md) has the rule and its cost.

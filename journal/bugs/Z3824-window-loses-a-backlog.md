@@ -6,4 +6,4 @@ Test: `PickedLoadsTest.theLeastLeavesABacklogAndTheGreatestSupersedes`
 Under `first_value(filename) OVER (ORDER BY ts)`, the direction was ignored. In `DISTINCT ON (shop) ... ORDER BY shop, max(ts)`, the `max` outweighed it. 0.4.0 lost the backlog too.
 Windows, aggregates and `LIMIT` now give their direction by one rule.
 
-The test was seen to fail first. [The design](../files-that-count-as-loaded.md) has the rule and its cost.
+The test was seen to fail first, and the tester's script now passes, on local files. [The design](../files-that-count-as-loaded.md) has the rule and its cost.

@@ -79,6 +79,8 @@ class LoadRecordTest {
     Load load = choose(on, "csv", onChange, transaction.loadRecord(T));
     if (!load.source().files().isEmpty()) {
       on.insert(transaction, on.read(load.source()));
+    }
+    if (!load.recordsNothing()) {
       transaction.recordLoads(T, List.of(on.storage.loads().complete(load)));
     }
   }
@@ -270,7 +272,6 @@ class LoadRecordTest {
     assertThat(load("reload")).containsExactly(0L, 2L);
   }
 
-  @KnownBug("Z3186")
   @Test
   void aRewrittenFileIsNoticedThoughItsRecordHasNoDigest() throws IOException {
     // So many files are chosen without digests.
@@ -283,7 +284,32 @@ class LoadRecordTest {
 
     moveTag(Files.writeString(file, "id\n2"), written);
 
+    for (String onChange : List.of("fail", "reload")) {
+      assertFails(
+          () -> choose(node, "csv", onChange, record),
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "/1.csv");
+    }
+    Files.setLastModifiedTime(file, FileTime.fromMillis(0));
     assertThat(choose(node, "csv", "reload", record).source().files()).hasSize(1);
+  }
+
+  @Test
+  void oneLoadThatSkipsChangesSettlesFilesThatWereTouchedWithoutADigest() throws IOException {
+    for (int id = 2; id <= 1_001; id++) {
+      arrive(id);
+    }
+    Path file = arrive(1);
+    FileTime written = Files.getLastModifiedTime(file);
+    node.commit(
+        work -> work.recordLoads(T, List.of(choose(node, "csv", "fail", LoadRecord.EMPTY))));
+    moveTag(file, written);
+    assertFails(() -> load("fail"), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "'skip'");
+
+    assertThat(load("skip")).isEmpty();
+    moveTag(file, written);
+    assertThat(load("fail")).isEmpty();
+    moveTag(Files.writeString(file, "id\n2"), written);
+    assertThat(load("reload")).containsExactly(2L);
   }
 
   @Test

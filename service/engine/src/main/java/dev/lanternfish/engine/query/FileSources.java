@@ -177,7 +177,7 @@ public final class FileSources {
     return new WriteLoads(scope, write, loads());
   }
 
-  /** The calls with {@code only_new} that found files. */
+  /** The calls with {@code only_new} that have something to record. */
   private List<Load> loads() {
     return loads(scope.caller().pinnedFiles());
   }
@@ -185,7 +185,7 @@ public final class FileSources {
   private static List<Load> loads(Map<String, ScanSource> pinned) {
     return pinned.values().stream()
         .flatMap(source -> Load.of(source).stream())
-        .filter(load -> !load.source().files().isEmpty())
+        .filter(load -> !load.recordsNothing())
         .toList();
   }
 

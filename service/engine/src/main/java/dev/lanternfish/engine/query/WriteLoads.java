@@ -28,6 +28,10 @@ public final class WriteLoads {
   WriteLoads(StatementScope scope, BoundStatement write, List<Load> found) {
     this.scope = scope;
     for (Load load : found) {
+      if (load.source().files().isEmpty()) {
+ decisions.add(() -> Optional.of(load));
+ continue;
+}
       NewFiles files = describe(load.source(), write);
       marks.add(files::settleLimits);
       var admitted =
@@ -91,7 +95,7 @@ public final class WriteLoads {
 
   private Optional<Load> only(Load load, Set<String> tags) {
     return Optional.of(load.only(file -> tags.contains(FileListing.tag(file))))
-        .filter(some -> !some.source().files().isEmpty())
+        .filter(some -> !some.recordsNothing())
         .map(this::complete);
   }
 

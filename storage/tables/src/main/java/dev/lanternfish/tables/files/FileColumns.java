@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.files;
 
+import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
@@ -51,8 +52,8 @@ final class FileColumns {
   private final Set<String> guessed = new LinkedHashSet<>();
   private final SetMultimap<String, Note> notes = HashMultimap.create();
 
-  /** For a declared column, the earlier types that it takes in place of its own. */
-  private final Map<String, Predicate<SqlType>> yieldsTo = new HashMap<>();
+  /** For a declared column, its type given the earlier one. */
+  private final Map<String, UnaryOperator<SqlType>> afterEarlier = new HashMap<>();
 
   FileColumns(TextOptions options, Feed earlier) {
     this.options = options;
@@ -71,9 +72,15 @@ final class FileColumns {
     return new TextOptions(source.options(), ZoneId.of(source.options().getOrDefault(ZONE, "Z")));
   }
 
-  void addDeclared(Column column, Predicate<SqlType> betterEarlier) {
+  /**
+   * @param hasValues without any, its type does not bind later loads
+   */
+  void addDeclared(Column column, boolean hasValues, UnaryOperator<SqlType> givenEarlier) {
     types.put(column.name(), column.type());
-    yieldsTo.put(column.name(), betterEarlier);
+    afterEarlier.put(column.name(), givenEarlier);
+    if (isLoad && !hasValues) {
+      notes.put(column.name(), Note.NO_VALUES);
+    }
   }
 
   void addGuessed(String name, TypeGuess guess) {
@@ -92,7 +99,7 @@ final class FileColumns {
     }
     PathColumns.ofFolders(path, files, options).forEach(this::addFolder);
     if (PathColumns.filename(options, types.keySet()).orElse(null) instanceof Column filename) {
-      addDeclared(filename, _ -> false);
+      addDeclared(filename, true, _ -> filename.type());
       notes.put(filename.name(), Note.IN_PATH);
     }
     Map<String, String> names = FileNaming.reachable(types.keySet(), earlier.longNames());
@@ -136,7 +143,10 @@ final class FileColumns {
   private SqlType settle(String written, Optional<SqlType> before) {
     SqlType found = requireNonNull(types.get(written));
     if (!guessed.contains(written)) {
-      return before.filter(requireNonNull(yieldsTo.get(written))).orElse(found);
+      if (before.isPresent()) {
+notes.remove(written, Note.NO_VALUES);
+}
+      return before.map(requireNonNull(afterEarlier.get(written))).orElse(found);
     }
     if (options.lists("text_columns", written)) {
       notes.remove(written, Note.NO_VALUES);

@@ -60,15 +60,11 @@ public final class ParquetScanner implements Scanner {
     FileColumns.allowOnly(options);
     List<List<Seen>> perFile = eachFile(files, this::columns);
     Map<String, Seen> seen = new LinkedHashMap<>();
-    for (int i = 0; i < files.size(); i++) {
-      String uri = files.get(i).uri();
-      perFile
-          .get(i)
-          .forEach(
-              next -> seen.merge(next.column.name(), next, (known, _) -> united(known, next, uri)));
-    }
+    perFile.stream()
+        .flatMap(List::stream)
+        .forEachOrdered(next -> seen.merge(next.column.name(), next, ParquetScanner::united));
     FileColumns columns = new FileColumns(options, earlier);
-    seen.values().forEach(each -> columns.addDeclared(each.column, each.shown::fits));
+    seen.values().forEach(each -> columns.addDeclared(each.column, each.shown == Shown.TYPE, before -> after(before, each, options)));
     return columns.source(ScanSource.Format.PARQUET, path, files);
   }
 
@@ -85,7 +81,27 @@ public final class ParquetScanner implements Scanner {
     }
   }
 
-  private record Seen(Column column, Shown shown) {}
+  private record Seen(Column column, Shown shown, String uri) {
+    SqlException differsFrom(SqlType before, String advice) {
+      return new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" is %s in \"%s\" but %s in the files before it%s"
+              .formatted(column.name(), column.type(), uri, before, advice));
+    }
+  }
+
+  /** A load types a column as one read of its files and the earlier ones would. */
+  private static SqlType after(SqlType before, Seen now, TextOptions options) {
+    SqlType own = now.column.type();
+    if (now.shown != Shown.TYPE || !options.flag("only_new", false)) {
+      return now.shown.fits(before) ? before : own;
+    }
+    Optional<SqlType> wider = wider(before, own);
+    if (wider.isEmpty() && !options.flag(FileColumns.UNION_BY_NAME, false)) {
+      throw now.differsFrom(before, "; to load it as it is, give union_by_name => true");
+    }
+    return wider.orElse(own);
+  }
 
   private static Shown shown(Footer footer, String name) {
     ColumnIO column = requireNonNull(footer.byName(name));
@@ -100,25 +116,22 @@ public final class ParquetScanner implements Scanner {
     List<Column> columns = footer.sqlColumns();
     columns.forEach(column -> footer.requireUnique(column.name(), file.uri()));
 
-    return columns.stream().map(column -> new Seen(column, shown(footer, column.name()))).toList();
+    return columns.stream().map(column -> new Seen(column, shown(footer, column.name()), file.uri())).toList();
   }
 
-  private static Seen united(Seen known, Seen next, String uri) {
+  private static Seen united(Seen known, Seen next) {
     if (known.shown != next.shown) {
       return next.shown.compareTo(known.shown) < 0 ? known : next;
     }
     String name = next.column.name();
     Optional<SqlType> wider = wider(known.column.type(), next.column.type());
     if (wider.isPresent()) {
-      return new Seen(new Column(name, wider.get()), known.shown);
+      return new Seen(new Column(name, wider.get()), known.shown, known.uri);
     }
     if (known.shown != Shown.TYPE) {
       return known;
     }
-    throw new SqlException(
-        SqlState.DATATYPE_MISMATCH,
-        "column \"%s\" is %s in \"%s\" but %s in the files before it"
-            .formatted(name, next.column.type(), uri, known.column.type()));
+    throw next.differsFrom(known.column.type(), "");
   }
 
   private static Optional<SqlType> wider(SqlType a, SqlType b) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.io;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.common.hash.Hashing;
@@ -68,10 +69,7 @@ final class FileVersion {
     accepted = now;
   }
 
-  /**
-   * Between statements a file may be touched or copied back. On a disk its digest then decides, or
-   * without one its size and time of writing.
-   */
+  /** Between statements a file may be touched or copied back. On a disk its digest then decides. */
   boolean isContinuedBy(ScanSource.File now) {
     if (isUntouched(now)) {
       return true;
@@ -79,9 +77,7 @@ final class FileVersion {
     if (location.isRemote() || found.bytes() != now.bytes()) {
       return false;
     }
-    return found.tag() != null && found.tag().contains(DIGEST)
-        ? found.tag().endsWith(DIGEST + digest(location, now))
-        : found.version() == now.version();
+    return hasDigest(found) && requireNonNull(found.tag()).endsWith(DIGEST + digest(location, now));
   }
 
   boolean isUntouched(ScanSource.File now) {

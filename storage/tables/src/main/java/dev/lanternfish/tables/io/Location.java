@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.io;
 
+import java.util.stream.Stream;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
@@ -147,6 +148,11 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
             .toList());
   }
 
+  /** The same files in any number, without digests. */
+  public Stream<ScanSource.File> allMatches() {
+    return matches().stream().map(this::file);
+  }
+
   /** Whether nothing has touched this file since an earlier statement found it. Reads nothing. */
   public boolean hasSameTag(ScanSource.File then, ScanSource.File now) {
     return new FileVersion(this, then).isUntouched(now);
@@ -159,9 +165,15 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
     return new FileVersion(this, then).isContinuedBy(now);
   }
 
-  /**
-   * Whether a file is on a disk, and {@link #hasSameContent} has only its size and time to go by.
-   */
+  /** Whether nothing tells if this file was rewritten or only got another mode, owner or inode. */
+  public boolean isInDoubt(ScanSource.File then, ScanSource.File now) {
+    return lacksDigest(then)
+        && !hasSameTag(then, now)
+        && then.bytes() == now.bytes()
+        && then.version() == now.version();
+  }
+
+  /** Whether a file is on a disk, and {@link #hasSameContent} has only its tag to go by. */
   public static boolean lacksDigest(ScanSource.File file) {
     return file.uri().startsWith("file:") && file.tag() != null && !FileVersion.hasDigest(file);
   }

@@ -31,6 +31,7 @@ public record Load(ScanSource.Files source) {
   private static final String FEED = "feed of the load";
   private static final String OWN_NAME = "own name of the feed";
   private static final String FILLED = "columns that the load fills";
+  private static final String ACCEPTS = "accepts files in doubt";
   private static final String REPLACES = "reloads ";
 
   public static Optional<Load> of(ScanSource source) {
@@ -75,6 +76,19 @@ public record Load(ScanSource.Files source) {
     return new Load(source.withFiles(source.files().stream().filter(kept).toList()));
   }
 
+  public boolean recordsNothing() {
+    return source.files().isEmpty() && !acceptsFilesInDoubt();
+  }
+
+  /** Whether it takes recorded files for unchanged that were touched before they had a digest. */
+  boolean acceptsFilesInDoubt() {
+    return source.options().containsKey(ACCEPTS);
+  }
+
+  Load acceptingFilesInDoubt() {
+    return new Load(source.withOption(ACCEPTS, ""));
+  }
+
   /** Files of another kind must pass neither for rows of NULLs, nor for the earlier columns. */
   public void requireRelatedFiles() {
     Set<String> earlier =
@@ -84,7 +98,7 @@ public record Load(ScanSource.Files source) {
             .filter(
                 column -> !source.has(Note.IN_PATH, column) && !source.has(Note.NOT_SEEN, column))
             .anyMatch(column -> earlier.contains(column.name()));
-    if (!related && !earlier.isEmpty() && !isOn("union_by_name")) {
+    if (!related && !source.files().isEmpty() && !earlier.isEmpty() && !isOn("union_by_name")) {
       throw new SqlException(
           SqlState.UNDEFINED_COLUMN,
           "\"%s\" has none of the columns of the files that were loaded before; if it belongs with them, give union_by_name => true"
@@ -123,7 +137,7 @@ public record Load(ScanSource.Files source) {
   }
 
   boolean changesFeed() {
-    return !Feed.before(source).equals(Optional.of(feed()));
+    return !source.files().isEmpty() && !Feed.before(source).equals(Optional.of(feed()));
   }
 
   /** Whether its feed can take the place of what the record has now, and move no column. */

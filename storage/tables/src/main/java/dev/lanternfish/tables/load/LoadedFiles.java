@@ -104,6 +104,10 @@ public final class LoadedFiles {
           : file;
     }
 
+    boolean isInDoubt(Location at, ScanSource.File now) {
+      return file(now.uri()).filter(then -> at.isInDoubt(withDigest(then), now)).isPresent();
+    }
+
     private Optional<ScanSource.File> digested(String uri) {
       return newestFirst.stream()
           .map(each -> each.digested.get(uri))
@@ -213,7 +217,7 @@ public final class LoadedFiles {
                 loads.stream()
                     .flatMap(load -> load.feedAmong(loads).stream())
                     .sorted(Comparator.comparingInt(feed -> feed.columns().size())),
-                in(newest).dueForDigest().reversed().stream()
+                Stream.concat(in(newest).dueForDigest().reversed().stream(), accepted(loads, in(newest)))
                     .map(file -> locations.resolve(file).withDigest(file))),
             keys.get());
     List<Segment> parts = newest.dueForMerge();
@@ -229,6 +233,14 @@ public final class LoadedFiles {
                 older.stream().flatMap(part -> part.digested.values().stream())),
             keys.get());
     return record -> record.merging(parts, merged).adding(own);
+  }
+
+  /** The files in doubt as they are now. There may be more than one statement could read. */
+  private Stream<ScanSource.File> accepted(List<Load> loads, Lookup loaded) {
+    return loads.stream()
+        .filter(Load::acceptsFilesInDoubt)
+        .flatMap(load -> locations.resolve(load.source().name()).allMatches())
+        .filter(now -> loaded.isInDoubt(locations.resolve(now.uri()), now));
   }
 
   private Segment write(Content content, String key) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.load;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
@@ -57,16 +58,33 @@ public final class Loads {
   public Load choose(Call call, LoadRecord record, List<String> filled) {
     OnChange onChange = onChange(call.options);
     LoadedFiles.Lookup loaded = segments.in(record);
+    var anyInDoubt = new AtomicBoolean();
     List<ScanSource.File> files =
         locations
             .resolve(call.path)
             .expandOnly(
-                (at, now) ->
-                    loaded
-                        .file(now.uri())
-                        .map(then -> isReloaded(at, loaded.withDigest(then), now, onChange))
-                        .orElse(true));
-    return describe(call, files, loaded, filled);
+                (at, now) -> {
+                  if (loaded.isInDoubt(at, now)) {
+                    requireSkipped(now, onChange);
+                    anyInDoubt.set(true);
+                  }
+                  return loaded
+                      .file(now.uri())
+                      .map(then -> isReloaded(at, loaded.withDigest(then), now, onChange))
+                      .orElse(true);
+                });
+    Load load = describe(call, files, loaded, filled);
+    return anyInDoubt.get() ? load.acceptingFilesInDoubt() : load;
+  }
+
+  /** Skipping such a file unasked might lose rows, and reloading it might double them. */
+  private static void requireSkipped(ScanSource.File inDoubt, OnChange onChange) {
+    if (onChange != OnChange.SKIP) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "file \"%s\" was rewritten, copied or given another mode or owner since it was loaded without a digest; run the load once with on_change => 'skip' to take all such files for unchanged, or give it a new time if it has changed"
+              .formatted(inDoubt.uri()));
+    }
   }
 
   /**

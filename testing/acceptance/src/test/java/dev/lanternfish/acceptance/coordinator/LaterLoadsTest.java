@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import com.google.common.base.Splitter;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -440,6 +441,38 @@ class LaterLoadsTest {
     Files.move(drop.resolve("a.csv._COPYING_"), drop.resolve("a.csv"));
     sql.run(load("id", "csv", ""));
     assertThat(stored("id")).isEqualTo("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "5::float8; 7::bigint; 9",
+        "5::numeric(3, 1); 7; 9::smallint",
+        "NULL::int; date '2026-01-02'; NULL::float8; date '2026-01-03'",
+        "timestamptz '2026-01-02'; timestamp '2026-01-03'",
+        "date '2026-01-02'; NULL::text; '01.02.2026'"
+      })
+  void parquetFilesOfOtherTypesLoadAsOneReadTakesThem(String values) throws Exception {
+    String value = values.startsWith("5") ? "(v / 2)::float8::text" : "v::text";
+    String statement = load("id, " + value, "parquet", "");
+    String read = "SELECT id, %s FROM read_parquet(%s) ORDER BY id".formatted(value, Sql.literal(drop));
+    int id = 0;
+    for (String each : Splitter.on(';').split(values)) {
+      sql.run(
+          "COPY (SELECT %d AS id, %s AS v) TO %s"
+              .formatted(++id, each, Sql.literal(drop.resolve(id + ".parquet"))));
+      List<List<String>> rows;
+      try {
+        rows = sql.rows(read);
+      } catch (SQLException e) {
+        assertFails(sql, statement, e.getSQLState()).hasMessageContaining("union_by_name");
+        sql.run(load("id, " + value, "parquet", ", union_by_name => true"));
+        assertThat(sql.number("SELECT count(*) FROM t")).isEqualTo(id);
+        return;
+      }
+      sql.run(statement);
+      assertThat(sql.rows("SELECT id, body FROM t ORDER BY id")).isEqualTo(rows);
+    }
   }
 
   @Test
