@@ -54,6 +54,8 @@ Only the last was built. `ComposedLoadsTest` puts 41 gates among 17 other operat
 ## Cost
 
 - A plain condition on a path costs one query over the listing, as before. One that needs content reads the new files once more, or up to three times if it mixes both. Finding superseded files takes a query or more for each old snapshot, on about four snapshots at a time.
+  With 500 snapshots of one row, a first load took 14 s by their folders and 12 s by their content, in one run each on an overloaded machine.
 - More files stay new: those that are only consulted, such as a file of cancellations under `NOT EXISTS`, which then holds for later loads too; those with no row under `day < 3 OR urgent`; and those whose rows are all rejected below a window that is a gate.
 - The greatest always supersedes, so `ORDER BY priority DESC LIMIT 1` is no queue. It is written just as the newest snapshot is.
+  With a later ascending key other than `filename`, it may be either, so the load fails unless the first key is a time, by its type or its name, or comes from `filename`.
 - A file is loaded whole or not at all. One urgent row records it, and its other rows are then rejected for good.

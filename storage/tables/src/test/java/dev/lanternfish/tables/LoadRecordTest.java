@@ -9,7 +9,6 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
@@ -287,7 +286,8 @@ class LoadRecordTest {
     for (String onChange : List.of("fail", "reload")) {
       assertFails(
           () -> choose(node, "csv", onChange, record),
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "/1.csv");
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "/1.csv");
     }
     Files.setLastModifiedTime(file, FileTime.fromMillis(0));
     assertThat(choose(node, "csv", "reload", record).source().files()).hasSize(1);

@@ -25,6 +25,10 @@ record Influence(Set<Trait> traits, Set<Pick> picks, Set<Integer> steps, int exa
     OWN_PATH,
     /** The path of any new file. */
     PATH,
+    /** The whole of such a path, which no two files share. */
+    FILENAME,
+    /** A column of the files that is named as a time, whatever its type. */
+    NAMED_TIME,
     /** A path only as it compares with what the target has, which tells if a row is stale. */
     STORED_PATH,
     /** The clock, a date in a path, or whether a path comes before or after something. */

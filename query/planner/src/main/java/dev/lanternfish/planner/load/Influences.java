@@ -50,6 +50,9 @@ final class Influences {
       @Nullable Term filter,
       List<Ordering> order) {}
 
+  private static final String TIME_NAME =
+      "(.*_)?(year|month|week|day|hour|minute|date|dt|time|timestamp|ts|at)";
+
   private final NewFiles files;
   private final Map<Variable, Influence> variables = new HashMap<>();
 
@@ -336,10 +339,17 @@ final class Influences {
         (variable, position) -> {
           if (paths.contains(position)) {
             Influence path = inPath.and(Influence.of(Trait.PATH, Trait.RISING));
+            if (scan.source().columns().get(position).name().equals("filename")) {
+              path = path.with(Trait.FILENAME);
+            }
             set(variable, isTime(variable) ? path.with(Trait.TIME) : path);
             givenByPath.add(variable);
           } else {
             set(variable, others.with(Trait.RISING));
+          }
+          if (files.areReadBy(scan)
+              && scan.source().columns().get(position).name().matches(TIME_NAME)) {
+            add(List.of(variable), Influence.of(Trait.NAMED_TIME));
           }
         });
   }
@@ -413,7 +423,7 @@ final class Influences {
       value = value.and(breaksTies ? key.withoutPath() : key);
       breaksTies |= key.has(Trait.CONTENT);
     }
-    Influence group = of(call.keys);
+    Influence group = of(call.keys).without(Trait.FILENAME);
     value = value.and(group.has(Trait.CONTENT) ? group.withoutPath() : group.without(Trait.TIME));
     if (picks && !call.function.matches("bool_or|bool_and|every")) {
       Influence pick = Picks.ofRanking(ranking(call), group.has(Trait.FIELD));
@@ -449,7 +459,7 @@ final class Influences {
   }
 
   private Picks.Key key(Term value, End first) {
-    Influence all = of(value);
+    Influence all = isTime(value) ? of(value).with(Trait.TIME) : of(value);
     return new Picks.Key(
         value.type().equals(SqlType.BOOLEAN) ? all.without(Trait.RISING, Trait.FALLING) : all,
         first);

@@ -6,6 +6,7 @@ import dev.lanternfish.planner.load.Influence.Trait;
 import dev.lanternfish.planner.load.Pick.Among;
 import dev.lanternfish.planner.load.Pick.End;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 
@@ -37,14 +38,30 @@ final class Picks {
     if (forEachKey) {
       return (isKind(first) ? PREFERRED : by(first)).mapPicks(Pick::forEachKey);
     }
-    Influence next =
-        order.stream().filter(key -> !isKind(key)).findFirst().map(Picks::by).orElse(PREFERRED);
+    Influence next = byFirst(order).orElse(PREFERRED);
     return isKind(first) ? PREFERRED.and(next) : next;
   }
 
   /** In a queue, a preferred kind only goes ahead. */
   static Influence ofLimit(List<Key> order) {
-    return order.stream().filter(key -> !isKind(key)).findFirst().map(Picks::by).orElse(BOTH);
+    return byFirst(order).orElse(BOTH);
+  }
+
+  /** Nothing but a time or a name tells {@code day DESC, shop} from {@code priority DESC, day}. */
+  private static Optional<Influence> byFirst(List<Key> order) {
+    List<Key> keys = order.stream().filter(key -> !isKind(key)).toList();
+    if (keys.isEmpty()) {
+      return Optional.empty();
+    }
+    Key first = keys.getFirst();
+    boolean mayBeQueue =
+        first.value.only(Trait.TIME, Trait.NAMED_TIME, Trait.FILENAME).equals(Influence.NONE)
+            && keys.stream()
+                .filter(key -> key.value.has(Trait.TIME) || !key.value.has(Trait.FILENAME))
+                .anyMatch(key -> ends(by(key), _ -> true).contains(End.LEAST));
+    Influence picks = by(first);
+    return Optional.of(
+        mayBeQueue ? picks.and(picks.mapPicks(pick -> new Pick(End.LEAST, pick.among()))) : picks);
   }
 
   private static boolean isKind(Key key) {

@@ -29,9 +29,9 @@ public final class WriteLoads {
     this.scope = scope;
     for (Load load : found) {
       if (load.source().files().isEmpty()) {
- decisions.add(() -> Optional.of(load));
- continue;
-}
+        decisions.add(() -> Optional.of(load));
+        continue;
+      }
       NewFiles files = describe(load.source(), write);
       marks.add(files::settleLimits);
       var admitted =

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.files;
 
-import java.util.function.UnaryOperator;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.HashMultimap;
@@ -23,7 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** Collects the columns of a call of a {@code read_} function, and makes its source. */
@@ -144,8 +143,8 @@ final class FileColumns {
     SqlType found = requireNonNull(types.get(written));
     if (!guessed.contains(written)) {
       if (before.isPresent()) {
-notes.remove(written, Note.NO_VALUES);
-}
+        notes.remove(written, Note.NO_VALUES);
+      }
       return before.map(requireNonNull(afterEarlier.get(written))).orElse(found);
     }
     if (options.lists("text_columns", written)) {

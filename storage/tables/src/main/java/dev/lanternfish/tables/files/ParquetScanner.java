@@ -64,7 +64,11 @@ public final class ParquetScanner implements Scanner {
         .flatMap(List::stream)
         .forEachOrdered(next -> seen.merge(next.column.name(), next, ParquetScanner::united));
     FileColumns columns = new FileColumns(options, earlier);
-    seen.values().forEach(each -> columns.addDeclared(each.column, each.shown == Shown.TYPE, before -> after(before, each, options)));
+    seen.values()
+        .forEach(
+            each ->
+                columns.addDeclared(
+                    each.column, each.shown == Shown.TYPE, before -> after(before, each, options)));
     return columns.source(ScanSource.Format.PARQUET, path, files);
   }
 
@@ -116,7 +120,9 @@ public final class ParquetScanner implements Scanner {
     List<Column> columns = footer.sqlColumns();
     columns.forEach(column -> footer.requireUnique(column.name(), file.uri()));
 
-    return columns.stream().map(column -> new Seen(column, shown(footer, column.name()), file.uri())).toList();
+    return columns.stream()
+        .map(column -> new Seen(column, shown(footer, column.name()), file.uri()))
+        .toList();
   }
 
   private static Seen united(Seen known, Seen next) {

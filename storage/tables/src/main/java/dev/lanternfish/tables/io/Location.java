@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.io;
 
-import java.util.stream.Stream;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**

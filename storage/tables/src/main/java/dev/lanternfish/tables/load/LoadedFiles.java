@@ -217,7 +217,8 @@ public final class LoadedFiles {
                 loads.stream()
                     .flatMap(load -> load.feedAmong(loads).stream())
                     .sorted(Comparator.comparingInt(feed -> feed.columns().size())),
-                Stream.concat(in(newest).dueForDigest().reversed().stream(), accepted(loads, in(newest)))
+                Stream.concat(
+                        in(newest).dueForDigest().reversed().stream(), accepted(loads, in(newest)))
                     .map(file -> locations.resolve(file).withDigest(file))),
             keys.get());
     List<Segment> parts = newest.dueForMerge();

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.load;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
@@ -13,6 +12,7 @@ import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.text.TextOptions;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Chooses the files of calls with {@code only_new}. Thread-safe; methods block. */
 public final class Loads {

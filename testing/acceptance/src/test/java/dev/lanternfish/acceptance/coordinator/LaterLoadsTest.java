@@ -1,6 +1,5 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import com.google.common.base.Splitter;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -455,7 +454,8 @@ class LaterLoadsTest {
   void parquetFilesOfOtherTypesLoadAsOneReadTakesThem(String values) throws Exception {
     String value = values.startsWith("5") ? "(v / 2)::float8::text" : "v::text";
     String statement = load("id, " + value, "parquet", "");
-    String read = "SELECT id, %s FROM read_parquet(%s) ORDER BY id".formatted(value, Sql.literal(drop));
+    String read =
+        "SELECT id, %s FROM read_parquet(%s) ORDER BY id".formatted(value, Sql.literal(drop));
     int id = 0;
     for (String each : Splitter.on(';').split(values)) {
       sql.run(

@@ -166,6 +166,7 @@ class PickedLoadsTest {
         "filename = (SELECT filename FROM n ORDER BY abs(id - 2) LIMIT 1)",
         "filename = (SELECT filename FROM n ORDER BY day = 2 DESC LIMIT 1)",
         "filename = (SELECT filename FROM n WHERE day NOT IN (SELECT max(day) FROM n) LIMIT 1)",
+        "filename = (SELECT filename FROM n ORDER BY id / 3 DESC, day LIMIT 1)",
         "day IN ((SELECT min(day) FROM n), (SELECT max(day) FROM n))",
         "day = (SELECT avg(day) FROM n) OR day < (SELECT avg(day) FROM n)"
       })
@@ -178,6 +179,8 @@ class PickedLoadsTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
+        "filename = (SELECT filename FROM n ORDER BY id DESC, filename LIMIT 1)",
+        "filename = (SELECT filename FROM n ORDER BY to_timestamp(id) DESC, id LIMIT 1)",
         "filename = (SELECT filename FROM n WHERE id = (SELECT max(id) FROM n) LIMIT 1)",
         "filename = (SELECT min(filename) FROM n WHERE id = (SELECT max(id) FROM n))"
       })
