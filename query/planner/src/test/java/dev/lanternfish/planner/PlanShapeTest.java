@@ -145,4 +145,15 @@ class PlanShapeTest {
             .collect(Collectors.joining("", "WITH t0 AS (SELECT id FROM tickets)", " TABLE t39"));
     assertThat(explain(doubling).lines()).hasSizeLessThan(5000);
   }
+
+  @Test
+  void anInnerLimitGivesItsRowsTheSamePlacesInAReplay() {
+    assertThat(
+            explain(
+                    "SELECT id FROM (SELECT * FROM tickets WHERE id < 9000 AND ai_filter(body, 'Is it?') LIMIT 2000) x ORDER BY id DESC LIMIT 10")
+                .lines()
+                .filter(line -> line.contains("Window row_number()")))
+        .isNotEmpty()
+        .allMatch(line -> line.contains("order by body"));
+  }
 }

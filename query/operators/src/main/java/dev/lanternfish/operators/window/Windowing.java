@@ -104,7 +104,12 @@ public final class Windowing implements GroupedStage {
         from -> RowSizes.end(page, from, Math.min(count, from + Pages.MAX_ROWS / 2), CHUNK_BYTES),
         (from, to) -> {
           arriving.add(page, from, to);
-          return arriving.rows() < Pages.MAX_ROWS / 2 && arriving.dataBytes() < CHUNK_BYTES / 2
+          // The first chunks of a stream are small, since a LIMIT may want only those.
+          long wanted =
+              sorter == null && !paced
+                  ? Math.min(rows.size(), Pages.MAX_ROWS / 2)
+                  : Pages.MAX_ROWS / 2;
+          return arriving.rows() < wanted && arriving.dataBytes() < CHUNK_BYTES / 2
               ? Pages.none()
               : endChunk();
         });

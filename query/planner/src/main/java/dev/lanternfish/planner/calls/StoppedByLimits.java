@@ -100,7 +100,15 @@ public record StoppedByLimits(Rel plan, Estimator estimator) {
     return !trials.isEmpty()
         && written(unreached(plan)).containsAll(written(unreached(other)))
         && written(unlimited(plan)).containsAll(written(unlimited(other)))
+        && !asksMore(unlimited(other), unlimited(plan))
         && trials.stream().allMatch(node -> isAffordable(node, atStake));
+  }
+
+  /** One written call can have a cheap copy and a dear one, and the first does not excuse both. */
+  private boolean asksMore(List<Rel> calls, List<Rel> others) {
+    // The same rows may be estimated somewhat differently in two plans.
+    return calls.stream().mapToDouble(this::inputs).sum()
+        > 2 * others.stream().mapToDouble(this::inputs).sum();
   }
 
   private boolean isAffordable(Rel node, double calls) {

@@ -95,7 +95,11 @@ final class CandidateWindows {
 
   /** The rows that a LIMIT or an OFFSET keeps. Their order must be in plain terms. */
   static Candidates within(Rel.Limit limit, Candidates input, Estimator estimator) {
-    List<Ordering> order = Rels.order(input.rel());
+    // A list comes in its own order. Other rows must have the same places in a replay.
+    List<Ordering> order =
+        Rels.streamsFromList(input.rel())
+            ? List.of()
+            : input.withoutTies(Rels.order(input.rel()), input.conditions());
     Map<Term, Term> keys = new HashMap<>();
     order.forEach(key -> keys.put(key.value(), key.value()));
     var all =

@@ -255,6 +255,16 @@ final class StreamedLists {
   private static boolean isRecursion(Rel rel) {
     return switch (rel) {
       case Rel.Filter _, Rel.Compute _ -> isRecursion(((Rel.Unary) rel).input());
+      // A subquery that runs for each outer value is joined to that one row.
+      case Rel.Join join ->
+          !Rels.free(join).isEmpty()
+              && ledByEndlessSide(join)
+                  .filter(
+                      led ->
+                          led.kind() == JoinKind.INNER
+                              && Rels.hasAtMostOneRow(led.right())
+                              && isRecursion(led.left()))
+                  .isPresent();
       default -> rel instanceof Rel.Recursive;
     };
   }

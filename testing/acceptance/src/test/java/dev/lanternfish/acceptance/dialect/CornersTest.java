@@ -272,7 +272,10 @@ class CornersTest {
       throws Exception {
     assertAgrees(
         reader.replace("@", "(" + list.formatted(first) + ") list (n)"),
-        reader.replace("@", "generate_series(" + first + ", 300) n"),
+        // The OR keeps PostgreSQL from hashing the list, which would lose its order.
+        reader
+            .replace("@ WHERE NOT", "@ WHERE n IS NULL OR NOT")
+            .replace("@", "generate_series(" + first + ", 300) n"),
         "30s");
   }
 

@@ -449,6 +449,18 @@ class MovedCallsTest {
     aLimitStopsCallsThroughGroupsAndSets(query);
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "ORDER BY id DESC"})
+  void aLimitStopsAPredicateThatIsAlsoInItsNotInList(String order) throws Exception {
+    assertThat(
+            sql.rows(
+                "WITH w AS (SELECT id, id + 9000 AS later FROM many WHERE ai_filter(body, 'Is it?')) SELECT id FROM w WHERE id NOT IN (SELECT later FROM w) "
+                    + order
+                    + " LIMIT 10"))
+        .hasSize(10);
+    assertThat(calls()).isLessThanOrEqualTo(LIMIT_BOUND);
+  }
+
   @Test
   @KnownBug("Z3582")
   void aLimitOverManyGroupsAsksNothingAfterItsLast() throws Exception {
