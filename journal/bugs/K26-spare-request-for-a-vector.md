@@ -20,3 +20,5 @@ A second developer (a model), who had written the second key but not this change
 
 **That check is replaced.** If a worker is slow when a schedule ends, all nodes must see the same members but for that verdict. After the probation's minute they must see it lifted too. Seeds 6440 and 13676 now pass.
 The ledger's few tokens may have been [Z1151](Z1151-a-reply-without-a-payer-is-estimated.md).
+
+Seeds 3,000 to 10,999 of `FaultScheduleTest` pass too. The bug stays open, with no failing test, because the 42,000 seeds of `ScheduleTest` were not run again, and the low use of a quota was never traced.

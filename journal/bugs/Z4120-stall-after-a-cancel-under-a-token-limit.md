@@ -8,3 +8,5 @@ Another session's one call waited three times as long as the cancelled query's a
 **Cause.** [Z2022](Z2022-denser-texts-pass-a-token-limit.md)'s fix settled an unanswered request at a token for each byte. The pacer booked that as a debt, as in [Z270](Z270-spare-tokens-upset-the-pace.md).
 
 **Fix.** Such a request is settled at its estimate, and `keepSpare` leaves the rest in the minute's window alone. Calls still wait if that fills the window.
+
+In the tester's script, that call now takes 0.5 to 0.9 s on a busy machine. The test was written with the fix, and was not seen to fail.
