@@ -6,7 +6,7 @@ Test: `PostgresCatalogTest.aJobThatKnowsNoLabelsDoesNotOrderThemAsText`, `Postgr
 This was part of [Z3189](Z3189-enum-in-an-array.md). Such a job's record of its table does not say which columns are enums. Adding the labels would have given it another snapshot, since its copy was found by the record's hash.
 
 **Fix.** New records say that they have their labels. A job with an older one asks the server for them once, and keeps the reply among its files. The labels are no longer part of the keys of copies and pieces, so it keeps those.
-A job whose filter orders an enum makes a new copy, since 0.4.0 had the server compare texts.
+Jobs of the real 0.4.0 did so too. A tester then found two copies that the labels do not fit: [Z4100](Z4100-older-job-changes-its-snapshot.md) and [Z4101](Z4101-renamed-label-sorts-last.md).
 
 **Cost.** An older job that reads a table with text columns needs its server once more. If the table is gone by then, nothing says that a column was an enum, and the job finishes on its copy, by text.
 

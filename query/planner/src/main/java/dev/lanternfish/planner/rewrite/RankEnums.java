@@ -13,6 +13,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.ColumnLineage;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -87,6 +88,26 @@ public final class RankEnums {
     return new Query(
         SharedQueries.everywhere(query.rel(), rel -> Rels.rewrite(rel, enums::rewriteNode)),
         query.outputs());
+  }
+
+  /** Whether the query's rows depend on the order of an enum. */
+  public static boolean ordersAny(Query query) {
+    var named =
+        new Query(
+            Rels.compute(
+                query.rel(),
+                query.outputs().stream().map(value -> Assignment.of("output", value)).toList()),
+            List.of());
+    return SharedQueries.relations(apply(named).rel()).stream()
+        .flatMap(each -> Rels.allNodes(each).stream())
+        .flatMap(node -> Rels.terms(node).stream())
+        .anyMatch(
+            term ->
+                Terms.anyPart(
+                    term,
+                    part ->
+                        part instanceof Term.Call call
+                            && call.function().matches("enum_(checked_)?key")));
   }
 
   private Rel rewriteNode(Rel node) {

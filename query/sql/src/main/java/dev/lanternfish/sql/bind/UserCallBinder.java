@@ -181,7 +181,8 @@ final class UserCallBinder {
     VolatileReads reads = scope.findings().volatileReads();
     VolatileReads.Mark before = reads.mark();
     Term value = bind.apply(body(definition.sql()), inside);
-    reads.noteCall(before, definition, scope.clause(), argumentsOf(inside).values(), value);
+    reads.noteCall(
+        before, call.name(), definition, scope.clause(), argumentsOf(inside).values(), value);
     if (scope.findings().draws().count() > drawsBefore) {
       checkDrawsForEachRow(value, argumentsOf(inside));
     }

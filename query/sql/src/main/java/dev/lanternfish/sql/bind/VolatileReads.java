@@ -9,6 +9,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.parse.SqlParser;
+import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.FunctionDefinition;
 import dev.lanternfish.sql.syntax.QualifiedName;
@@ -17,6 +18,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -37,8 +39,10 @@ final class VolatileReads {
   /**
    * @param body the subqueries by which it is found in the bound statement
    * @param repeated whether it may be made for each row, wherever it stands
+   * @param watermark whether it only may be volatile, and reads no more than a greatest value
    */
-  private record Call(List<Term.Subquery> body, List<Read> reads, boolean repeated) {}
+  private record Call(
+      List<Term.Subquery> body, List<Read> reads, boolean repeated, boolean watermark) {}
 
   private final List<Read> reads = new ArrayList<>();
   private final List<Call> calls = new ArrayList<>();
@@ -49,7 +53,7 @@ final class VolatileReads {
   private final Set<Term> columnsRead;
   private Predicate<Read> seesWrite = _ -> false;
   private Predicate<Call> isMadeFirst = _ -> false;
-  private boolean hasDoubts;
+  private final Set<String> doubted = new TreeSet<>();
 
   VolatileReads(Set<Term> columnsRead) {
     this.columnsRead = columnsRead;
@@ -77,13 +81,28 @@ final class VolatileReads {
 
   /** Notes a call whose body was bound since the mark. It stands for the calls in that body too. */
   void noteCall(
-      Mark mark, FunctionDefinition function, Clause clause, List<Term> arguments, Term value) {
+      Mark mark,
+      String name,
+      FunctionDefinition function,
+      Clause clause,
+      List<Term> arguments,
+      Term value) {
     boolean usesRow = arguments.stream().flatMap(Terms::inputs).findAny().isPresent();
-    boolean doubted = function.unconfirmed() && (usesRow || !isWatermark(function, clause));
-    boolean unstable = function.unstable() || doubted;
-    hasDoubts |= doubted;
+    boolean watermark =
+        !function.unstable()
+            && !usesRow
+            && (!function.unconfirmed() || readsOnlyGreatest(function))
+            && callsSince(mark).stream().allMatch(Call::watermark);
+    boolean unstable = function.unstable() || function.unconfirmed();
     List<Read> read = unstable ? readsSince(mark) : readsOf(callsSince(mark).stream());
     callsSince(mark).clear();
+    // A condition on the newest row so far can only mean the table as it was.
+    if (watermark && (clause == Clause.WHERE || clause == Clause.JOIN || clause == Clause.HAVING)) {
+      return;
+    }
+    if (function.unconfirmed() && !read.isEmpty()) {
+      doubted.add(name);
+    }
     if (!read.isEmpty()) {
       // PostgreSQL moves a stable call out of its subquery, with any volatile call inside it.
       boolean repeated = !unstable || usesRow;
@@ -92,27 +111,27 @@ final class VolatileReads {
               .filter(Term.Subquery.class::isInstance)
               .map(Term.Subquery.class::cast)
               .toList();
-      calls.add(new Call(body, read, repeated));
+      calls.add(new Call(body, read, repeated, watermark));
     }
   }
 
-  /** A condition on the newest row so far, which can only mean the table as it was. */
-  private static boolean isWatermark(FunctionDefinition function, Clause clause) {
+  private static boolean readsOnlyGreatest(FunctionDefinition function) {
     Set<String> words = SqlParser.words(function.sql());
-    return (clause == Clause.WHERE || clause == Clause.JOIN || clause == Clause.HAVING)
-        && !Collections.disjoint(words, Set.of("max", "desc"))
-        && Collections.disjoint(words, Set.of("count", "sum"));
+    return Collections.disjoint(words, Set.of("count", "sum"))
+        && (!Collections.disjoint(words, Set.of("max", "desc"))
+            || StatementParser.parsePlaced(function.sql()).mentions().isEmpty());
   }
 
   private String advice() {
-    return hasDoubts
-        ? "declare the function STABLE (again, if an earlier release stored it)"
-        : "declare the function STABLE";
+    return doubted.isEmpty()
+        ? "declare the function STABLE"
+        : "declare the function STABLE (again, for %s of an earlier release)"
+            .formatted(String.join(" and ", doubted));
   }
 
   /** Notes that the query bound since the mark uses a column of one around it. */
   void noteCorrelated(Mark mark) {
-    callsSince(mark).replaceAll(call -> new Call(call.body(), call.reads(), true));
+    callsSince(mark).replaceAll(call -> new Call(call.body(), call.reads(), true, false));
   }
 
   /** What notes a further use of the view bound since the mark. PostgreSQL runs it for each use. */
@@ -121,7 +140,7 @@ final class VolatileReads {
     List<Read> called = readsOf(callsSince(mark).stream());
     return () -> {
       reads.addAll(read);
-      calls.add(new Call(List.of(), called, true));
+      calls.add(new Call(List.of(), called, true, false));
     };
   }
 

@@ -152,8 +152,17 @@ record JobCaller(
 
   @Override
   public byte[] oncePerSnapshot(String name, Supplier<byte[]> make) {
+    return once(inSnapshot(name), make);
+  }
+
+  @Override
+  public boolean hasKept(String name) {
+    return files != null && files.hasKept(inSnapshot(name));
+  }
+
+  private String inSnapshot(String name) {
     boolean moved = job.moves() != null && job.movesWhole();
-    return once(moved ? name + " at " + job.laterVersions().getLast() : name, make);
+    return moved ? name + " at " + job.laterVersions().getLast() : name;
   }
 
   @Override

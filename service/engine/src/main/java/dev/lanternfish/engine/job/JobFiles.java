@@ -131,7 +131,7 @@ final class JobFiles {
 
   /** What an earlier run kept under the name. If that is missing or damaged, it is made again. */
   byte[] once(String name, Supplier<byte[]> make) {
-    String key = folder(job) + "once-" + Hashing.sha256().hashString(name, UTF_8);
+    String key = keyOf(name);
     byte[] sealed = store.get(key).orElse(null);
     if (sealed == null) {
       byte[] made = make.get();
@@ -151,6 +151,14 @@ final class JobFiles {
     byte[] made = make.get();
     store.replace(key, Sealed.write(made));
     return made;
+  }
+
+  boolean hasKept(String name) {
+    return store.stat(keyOf(name)).isPresent();
+  }
+
+  private String keyOf(String name) {
+    return folder(job) + "once-" + Hashing.sha256().hashString(name, UTF_8);
   }
 
   void noteUpload(String path, String id) {

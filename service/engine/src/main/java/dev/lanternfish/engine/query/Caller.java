@@ -97,6 +97,11 @@ public interface Caller extends Submitter {
     return once(name, make);
   }
 
+  /** Whether {@link #oncePerSnapshot} has something under the name. */
+  default boolean hasKept(String name) {
+    return false;
+  }
+
   /** The folder in the store where a job keeps copies of other databases' rows. */
   default Optional<String> stagingFolder() {
     return Optional.empty();

@@ -122,6 +122,7 @@ public final class Queries {
         scope.catalog().isEmpty(CatalogEntry.KEYSPACE)
             ? query
             : RemoteBounds.apply(query, this::onlyValue);
+    new UnlabelledCopies(scope).check(bounded, each -> executions.plan(each, target, rowLimit));
     PlannedQuery planned =
         keyAnswers(new RemoteReads(scope).pin(executions.plan(bounded, target, rowLimit)));
     UnfilledViews.refuse(scope, planned.plan());

@@ -126,16 +126,19 @@ record RemoteReads(StatementScope scope) {
     return scope.services().storage().catalogs().postgres();
   }
 
-  /** All copies are recorded in one step, so no run mixes two snapshots. */
-  private Map<ScanSource, ScanSource.Remote> staged(List<PostgresRead> reads, String folder) {
-    String location = scope.services().storage().store().uri(folder);
+  String nameOfCopies(List<PostgresRead> reads, String folder) {
     byte[] asked = Json.write(reads.stream().map(PostgresRead::withoutLabels).toList());
+    return scope.services().storage().store().uri(folder) + Hashing.sha256().hashBytes(asked);
+  }
+
+  /** All copies are recorded in one step, so no run mixes two snapshots. */
+  Map<ScanSource, ScanSource.Remote> staged(List<PostgresRead> reads, String folder) {
+    String location = scope.services().storage().store().uri(folder);
     byte[] copies =
         scope
             .caller()
             .oncePerSnapshot(
-                location + Hashing.sha256().hashBytes(asked),
-                () -> Json.write(copyAll(reads, location)));
+                nameOfCopies(reads, folder), () -> Json.write(copyAll(reads, location)));
     Map<ScanSource, ScanSource.Remote> pinned = new HashMap<>();
     Streams.forEachPair(
         reads.stream().map(PostgresRead::source),

@@ -1,6 +1,7 @@
 package dev.lanternfish.acceptance.catalogs;
 
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -10,6 +11,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Streams;
+import com.google.common.hash.Hashing;
 import com.google.common.io.MoreFiles;
 import com.google.common.util.concurrent.Futures;
 import dev.lanternfish.acceptance.Postgres;
@@ -1053,6 +1055,62 @@ class PostgresCatalogTest {
     admin.run("WAIT FOR JOB largest");
 
     assertThat(rows("TABLE largest")).isEqualTo("large|2");
+  }
+
+  @Test
+  void anOlderCopyIsOrderedOnlyByLabelsThatFitIt() throws Exception {
+    Path folder = Files.createDirectory(cluster.dir().resolve("awaited"));
+    server.run(
+        """
+        CREATE TYPE grade AS ENUM ('low', 'mid', 'high');
+        CREATE TABLE graded AS SELECT unnest(enum_range(NULL::grade)) AS g, 'file' AS name""");
+    admin.run("CREATE LOCATION awaited WITH (url = '%s')".formatted(folder));
+    stopOnAnOlderCopy("fitting", "max(g)", "true");
+    stopOnAnOlderCopy("filtered", "count(g)", "g > 'low'");
+    stopOnAnOlderCopy("renamed", "max(g)", "true");
+    stopOnAnOlderCopy("unordered", "count(g)", "true");
+    Files.writeString(folder.resolve("file"), "x");
+    server.run("DELETE FROM graded");
+
+    admin.run("RESUME JOB fitting; RESUME JOB filtered");
+    assertFails(admin, "WAIT FOR JOB filtered", "55000").hasMessageContaining("as text");
+    admin.run("WAIT FOR JOB fitting");
+    server.run("ALTER TYPE grade RENAME VALUE 'low' TO 'minor'");
+    admin.run("RESUME JOB renamed; RESUME JOB unordered");
+    assertFails(admin, "WAIT FOR JOB renamed", "55000").hasMessageContaining("been renamed");
+    admin.run("WAIT FOR JOB unordered");
+
+    assertThat(rows("SELECT * FROM older_fitting, older_unordered")).isEqualTo("high|3|3|3");
+  }
+
+  /** The job copies its rows while the server hides the labels, and then lacks a file. */
+  private static void stopOnAnOlderCopy(String job, String value, String condition)
+      throws Exception {
+    admin.run(
+        "SUBMIT JOB %1$s AS CREATE TABLE older_%1$s AS SELECT %2$s, sum(length(read_file('awaited', name))) FROM ops.public.graded WHERE %3$s"
+            .formatted(job, value, condition));
+    assertFails(admin, "WAIT FOR JOB " + job, "58P01");
+    forgetLabels(job);
+    var store = new DirectoryStore(cluster.dir().resolve("store"));
+    var table =
+        new Catalog(store)
+            .snapshot()
+            .get("job-definition/" + job, ObjectNode.class)
+            .orElseThrow()
+            .get("files")
+            .properties()
+            .iterator()
+            .next();
+    String labels =
+        "jobs/%s/once-%s"
+            .formatted(
+                rows("SELECT query_id FROM system.jobs WHERE name = '%s'".formatted(job)),
+                Hashing.sha256().hashString(table.getKey().replace("outside/", "labels/"), UTF_8));
+    server.run("UPDATE pg_enum SET enumtypid = 1 WHERE enumtypid = 'grade'::regtype");
+    admin.run("RESUME JOB " + job);
+    assertFails(admin, "WAIT FOR JOB " + job, "58P01");
+    server.run("UPDATE pg_enum SET enumtypid = 'grade'::regtype WHERE enumtypid = 1");
+    Files.delete(cluster.dir().resolve("store").resolve(labels));
   }
 
   /** Leaves a job's record of its tables as 0.4.0 wrote it. */

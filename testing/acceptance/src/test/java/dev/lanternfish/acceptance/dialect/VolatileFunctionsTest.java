@@ -375,6 +375,19 @@ class VolatileFunctionsTest {
     assertThat(notes()).containsExactly(List.of("1:0 2:0 3:1 4:1"));
   }
 
+  @Test
+  void anUpgradedWatermarkMayBeWrapped() throws Exception {
+    defineOld("max(id) FROM notes");
+    sql.run("CREATE FUNCTION old_cutoff() RETURNS int STABLE RETURN coalesce(old(0), 0)");
+    upgradeOld();
+
+    sql.run("INSERT INTO notes SELECT id + 1, 1 FROM other WHERE id + 1 > old_cutoff()");
+
+    assertThat(notes()).containsExactly(List.of("1:0 2:0 3:1 4:1"));
+    assertFails(sql, "INSERT INTO notes SELECT old_cutoff() + 1, id FROM other", "0A000")
+        .hasMessageContaining("old and old_cutoff");
+  }
+
   private void defineOld(String body) throws SQLException {
     sql.run(
         "CREATE OR REPLACE FUNCTION old(x int) RETURNS int STABLE LANGUAGE sql AS 'SELECT %s'"
