@@ -1171,12 +1171,12 @@ class PostgresCatalogTest {
     server.run(
         """
         CREATE USER crowd PASSWORD '%s' CONNECTION LIMIT 2 IN ROLE pg_read_all_data;
-        CREATE VIEW mixed AS SELECT id, nullif(id %% 7, 0) AS n, ARRAY[id, NULL] AS list,
+        CREATE VIEW uneven AS SELECT id, nullif(id %% 7, 0) AS n, ARRAY[id, NULL] AS list,
           repeat(md5(id::text), CASE WHEN id %% 30000 = 0 THEN 70000 ELSE abs(hashint4(id)) %% 40 END) AS body
         FROM generate_series(1, 200000) id"""
             .formatted(PASSWORD));
     admin.run(catalogSql("crowd", uri("crowd"), "OPS_PASSWORD"));
-    String query = "SELECT m.* FROM %1$s.mixed m JOIN %1$s.small s ON s.id = 1 + m.id %% 3";
+    String query = "SELECT m.* FROM %1$s.uneven m JOIN %1$s.small s ON s.id = 1 + m.id %% 3";
     try (Sql session = cluster.connect()) {
       session.run("BEGIN; DECLARE c CURSOR FOR " + query.formatted("crowd.public"));
       long hash = hashOf(session.rows("FETCH 1 FROM c"));
