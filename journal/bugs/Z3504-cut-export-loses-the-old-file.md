@@ -20,3 +20,5 @@ Of 150 cuts, none then lost a file, and every export was confirmed. The check wa
 - Sending the file again cannot be right: a spent upload and no file are also what a reader leaves who has taken the export away, and who would get it twice. A parked copy of the old file would give that reader an older export after a newer.
 
 The earlier expected failure, in `FileExportTest`, deleted the file and the upload in a store in memory, and asked for a file. That is the reader's case too, so it asked for Z1466. The check on a real MinIO replaces it.
+
+An independent tester (a model) then tried the fix. None of 180 cuts lost a file, where 42 of 170 had.

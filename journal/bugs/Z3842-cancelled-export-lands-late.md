@@ -10,3 +10,5 @@ An export now ends as a table's commit does, through `StoppableCommit`. A stop b
 A later one gives the true outcome if the store answers within 1.5 s, and otherwise 08007, and aborts the upload.
 
 **Cost.** A thread for each export. The test was seen to fail first.
+
+An independent tester (a model) then tried the fix. All 22 stopped exports left the right file.

@@ -9,5 +9,4 @@ Test: `SilentCatalogTest.writingTheRowsOfAnInsertToASilentStoreCanBeStopped`
 
 **Fix.** The upload runs on another thread, and a cancel abandons it. It touches nothing of the transaction's, and the collector takes the file if it arrives.
 
-**Limit.** A store that goes silent in the middle of a statement's own change of metadata, or of its commit, still holds that statement until the request times out. Abandoning that step could let it
-change a transaction that has been rolled back. No model call runs meanwhile.
+A store that went silent in a change of metadata, or in a commit, still held the statement until [Z3881](Z3881-metadata-writes-ignore-a-cancel.md) and [Z2032](Z2032-silent-commit-ignores-a-cancel.md).

@@ -270,10 +270,7 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public List<Listed> list(String keyPrefix) {
-    return request(
-        "list",
-        uri(keyPrefix),
-        inTurn(
+    Supplier<List<Listed>> listing =
             () ->
                 client
                     .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + keyPrefix))
@@ -288,7 +285,8 @@ public final class S3Store implements ObjectStore {
                                 tag(found.eTag())))
                     // Not every S3 service lists in order.
                     .sorted(Comparator.comparing(Listed::key))
-                    .toList()));
+                    .toList();
+    return request("list", uri(keyPrefix), () -> gate == null ? listing.get() : gate.list(listing));
   }
 
   /** The same look-up, which first waits for its turn if the bucket is busy. */
@@ -333,7 +331,7 @@ public final class S3Store implements ObjectStore {
         if (gate == null) {
           read(position, buffer, offset, length);
         } else {
-          gate.pass(StoreGate.Kind.READ, length, () -> read(position, buffer, offset, length));
+          Impatience.run(() -> gate.pass(StoreGate.Kind.READ, length, () -> read(position, buffer, offset, length)));
         }
       }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.store;
 
+import dev.lanternfish.core.SqlException;
 import java.io.ByteArrayInputStream;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -39,7 +40,7 @@ final class S3Upload extends Exports.Upload {
   private byte[] part = new byte[0];
   private int filled;
   private boolean isExport;
-  private @Nullable String uploadId;
+  private volatile @Nullable String uploadId;
 
   S3Upload(S3Client client, String bucket, String key, boolean mayOverwrite) {
     this.mayOverwrite = mayOverwrite;
@@ -58,7 +59,7 @@ final class S3Upload extends Exports.Upload {
   public void write(byte[] bytes, int offset, int length) {
     for (int done = 0; done < length; ) {
       if (filled == PART_BYTES) {
-        sendPart();
+        Impatience.run(this::sendPart);
       }
       int count = Math.min(length - done, PART_BYTES - filled);
       if (filled + count > part.length) {
@@ -222,9 +223,13 @@ final class S3Upload extends Exports.Upload {
 
   @Override
   public void close() {
-    if (uploadId != null) {
-      abort(client, bucket, key, uploadId);
+    if (uploadId instanceof String id) {
       uploadId = null;
+      try {
+        Impatience.run(() -> abort(client, bucket, key, id));
+      } catch (SqlException _) {
+        // Its statement has stopped, and the request goes on.
+      }
     }
   }
 

@@ -107,6 +107,9 @@ final class StoreGate {
   /** For requests without a statement, such as a planner's or an index build's. */
   private final Semaphore unowned = new Semaphore(AdaptiveLimit.MOST / 2, true);
 
+  /** Listings can be slow on an idle store, so they may take only half of those. */
+  private final Semaphore unownedListings = new Semaphore(AdaptiveLimit.MOST / 4, true);
+
   private int inFlight;
   private int sharedSlotsTaken;
   private boolean jobsSlotTaken;
@@ -143,8 +146,23 @@ final class StoreGate {
   /** As {@link #pass}, for a request with a result and of no known size. */
   <T> T lookUp(Supplier<T> request) {
     var result = new CompletableFuture<T>();
-    pass(Kind.OTHER, 0, () -> result.complete(request.get()));
+    Impatience.run(() -> pass(Kind.OTHER, 0, () -> result.complete(request.get())));
     return result.join();
+  }
+
+  /** The same for a listing. */
+  <T> T list(Supplier<T> request) {
+    if (Requester.current().isPresent()) {
+      return lookUp(request);
+    }
+    return Impatience.await(() -> {
+      unownedListings.acquireUninterruptibly();
+      try {
+        return lookUp(request);
+      } finally {
+        unownedListings.release();
+      }
+    });
   }
 
   /** Makes a request on this thread, when its turn comes. */

@@ -93,6 +93,10 @@ public final class WatchedStore implements ObjectStore {
         });
   }
 
+  private void writeNew(Runnable request) {
+    Impatience.run(() -> tell(request));
+  }
+
   @Override
   public boolean isRemote() {
     return store.isRemote();
@@ -110,17 +114,17 @@ public final class WatchedStore implements ObjectStore {
 
   @Override
   public Optional<byte[]> get(String key) {
-    return ask(() -> store.get(key));
+    return Impatience.await(() -> ask(() -> store.get(key)));
   }
 
   @Override
   public Optional<Listed> stat(String key) {
-    return ask(() -> store.stat(key));
+    return Impatience.await(() -> ask(() -> store.stat(key)));
   }
 
   @Override
   public void put(String key, byte[] content) {
-    tell(() -> store.put(key, content));
+    writeNew(() -> store.put(key, content));
   }
 
   @Override
@@ -237,7 +241,7 @@ public final class WatchedStore implements ObjectStore {
 
       @Override
       public void finish() {
-        inTurn(StoreGate.Kind.OTHER, unsentBytes, () -> tell(upload::finish));
+        inTurn(StoreGate.Kind.OTHER, unsentBytes, () -> writeNew(upload::finish));
       }
 
       @Override

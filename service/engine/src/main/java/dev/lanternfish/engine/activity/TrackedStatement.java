@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.activity;
 
+import dev.lanternfish.store.Impatience;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -308,6 +309,11 @@ public final class TrackedStatement {
       throw SqlException.from(result.exceptionNow());
     }
     return result.join();
+  }
+
+  /** Runs a step whose requests to a silent store are left if the statement is cancelled. */
+  public <T> T impatiently(Supplier<T> step) {
+    return Impatience.after(cancelled, step);
   }
 
   /** Sleeps, but throws as soon as the statement is cancelled. */

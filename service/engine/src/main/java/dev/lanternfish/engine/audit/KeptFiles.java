@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.audit;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -32,6 +34,9 @@ public final class KeptFiles {
 
   private final ObjectStore store;
 
+  /** Such a file is damaged or a stranger's. It is never deleted, and not read again. */
+  private final Set<String> unreadable = ConcurrentHashMap.newKeySet();
+
   KeptFiles(ObjectStore store) {
     this.store = store;
   }
@@ -56,7 +61,7 @@ public final class KeptFiles {
     List<KeptFile> files = new ArrayList<>();
     for (ObjectStore.Listed file : store.list(FOLDER)) {
       Matcher key = KEY.matcher(file.key());
-      if (key.matches()
+      if (key.matches() && !unreadable.contains(file.key())
           && Longs.tryParse(key.group(1)) instanceof Long writer
           && processes.test(writer)) {
         files.add(new KeptFile(file.key(), writer));
@@ -77,6 +82,7 @@ public final class KeptFiles {
                 if (e.state() != SqlState.DATA_CORRUPTED) {
                   throw e;
                 }
+                unreadable.add(key);
                 LOG.warn("The last audit records of a coordinator are lost: {}", e.getMessage());
               }
             });
@@ -105,7 +111,7 @@ public final class KeptFiles {
 
   void delete(List<String> keys) {
     if (!keys.isEmpty()) {
-      store.deleteAll(keys);
+      store.deleteAll(keys.stream().filter(key -> !unreadable.contains(key)).toList());
     }
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.coordination;
 
+import dev.lanternfish.store.Impatience;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -16,9 +17,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class StoppableCommit {
   private static final Duration POLL = Duration.ofMillis(50);
-
-  /** After a cancel, a store that answers has this long to give the true outcome. */
-  private static final Duration GRACE = Duration.ofMillis(1500);
 
   /** What is done about a commit that is left running. */
   public interface Leaving {
@@ -54,7 +52,7 @@ public final class StoppableCommit {
       }
     } catch (SqlException reason) {
       SqlException error = stop(reason);
-      if (!endsWithin(outcome, GRACE)) {
+      if (!endsWithin(outcome, Impatience.GRACE)) {
         leaving.leave(outcome, isUnknown(error));
         throw error;
       }

@@ -103,7 +103,7 @@ final class Dispatcher {
 
   Result run(StatementScope scope, Statement statement, long maxRows) {
     try {
-      return dispatch(scope, statement, maxRows);
+      return scope.tracked().impatiently(() -> dispatch(scope, statement, maxRows));
     } finally {
       transaction.snapshot().noteStatementRan();
     }

@@ -49,6 +49,20 @@ class KeptFilesTest {
   }
 
   @Test
+  void oneThatIsNamedLikeOursIsNotDeletedEither() {
+    var bucket = new InMemoryStore();
+    var kept = new KeptFiles(bucket);
+    bucket.put("audit/2027.01", new byte[100]);
+    kept.write(KEY, List.of());
+    List<KeptFiles.KeptFile> found = kept.of(_ -> true);
+
+    assertThat(kept.read(found)).isEmpty();
+    kept.delete(found.stream().map(KeptFiles.KeptFile::key).toList());
+
+    assertThat(bucket.list("")).extracting(ObjectStore.Listed::key).containsExactly("audit/2027.01");
+  }
+
+  @Test
   void oneThatWasDeletedAfterTheListingIs() {
     files.write(KEY, List.of());
     files.write(KeptFiles.key(7, 10), List.of());

@@ -183,6 +183,52 @@ class SilentCatalogTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE TABLE u (id int)",
+        "TRUNCATE t",
+        "ALTER TABLE t ADD more int",
+        "SUBMIT JOB j AS CREATE TABLE u AS SELECT * FROM t"
+      })
+  void aTimeoutEndsAStatementThatWritesMetadataToASilentStore(String statement) throws Exception {
+    var silent =
+        new InMemoryStore() {
+          @Override
+          public void put(String key, byte[] content) {
+            holdIfMetadata(key);
+            super.put(key, content);
+          }
+
+          @Override
+          public boolean putIfAbsent(String key, byte[] content) {
+            holdIfMetadata(key);
+            return super.putIfAbsent(key, content);
+          }
+
+          private void holdIfMetadata(String key) {
+            if (key.startsWith("tables/") || key.startsWith("catalog/bookmarks/")) {
+              catalogAnswers.join();
+            }
+          }
+        };
+    try (var node = new ScriptedCoordinator("node", silent);
+        LocalSession session = node.coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test")) {
+      session.query("CREATE TABLE t (id int)");
+      session.query("INSERT INTO t VALUES (1)");
+      session.query("SET statement_timeout = '1s'");
+      catalogAnswers = new CompletableFuture<>();
+      try {
+        // On a slow machine, a try may time out before it reaches its write.
+        while (catalogAnswers.getNumberOfDependents() == 0) {
+          assertThat(session.run(statement, 1)).succeedsWithin(Duration.ofSeconds(20));
+        }
+      } finally {
+        catalogAnswers.complete(null);
+      }
+    }
+  }
+
   @Test
   void aTimeoutEndsAStatementWhoseCommitMeetsASilentStore() throws Exception {
     var silent =

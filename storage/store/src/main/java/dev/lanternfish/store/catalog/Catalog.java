@@ -1,5 +1,6 @@
 package dev.lanternfish.store.catalog;
 
+import dev.lanternfish.store.Impatience;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -190,7 +191,8 @@ public final class Catalog {
   @CanIgnoreReturnValue
   public UUID bookmark(long version, Predicate<String> keys) {
     CatalogSnapshot whole = walkBackTo(version);
-    return log.bookmark(whole.retaining(keys, whole));
+    CatalogSnapshot part = whole.retaining(keys, whole);
+return Impatience.await(() -> log.bookmark(part));
   }
 
   /** Fails with the name of a needed bookmark that is missing or damaged. */
@@ -301,7 +303,8 @@ public final class Catalog {
    *     after any other exception it was not, and never will be
    */
   public CatalogSnapshot commit(Function<CatalogSnapshot, Change> update) {
-    return writer.commit(update);
+    // This thread may write the entry of other commits too.
+return Impatience.never(() -> writer.commit(update));
   }
 
   /** A commit lost every race for the log's next number, though it conflicted with nothing. */

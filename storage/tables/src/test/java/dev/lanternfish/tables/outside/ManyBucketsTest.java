@@ -1,5 +1,9 @@
 package dev.lanternfish.tables.outside;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.store.Impatience;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
@@ -195,6 +199,39 @@ class ManyBucketsTest {
         await().atMost(Duration.ofMinutes(1)).until(() -> waiting.get() >= 20);
       } finally {
         busy.complete(true);
+      }
+    }
+  }
+
+  @Test
+  void slowListingsHoldUpNoOtherRequestAndCanBeLeft() {
+    var arrived = new AtomicInteger();
+    var slow = new CompletableFuture<Boolean>();
+    server.createContext(
+        "/slow",
+        exchange -> {
+          if (exchange.getRequestMethod().equals("GET")) {
+            arrived.incrementAndGet();
+            slow.join();
+          }
+          HttpHandlers.of(404, new Headers(), "").handle(exchange);
+        });
+    try (var locations = new Locations(new InMemoryStore(), settings);
+        var planners = Executors.newVirtualThreadPerTaskExecutor()) {
+      ObjectStore bucket = locations.bucket("slow");
+      var stop = new CompletableFuture<SqlException>();
+      var listings =
+          IntStream.range(0, 80)
+              .mapToObj(_ -> planners.submit(() -> Impatience.after(stop, () -> bucket.list(""))))
+              .toList();
+      try {
+        await().atMost(Duration.ofMinutes(1)).until(() -> arrived.get() >= 32);
+        stop.complete(new SqlException(SqlState.QUERY_CANCELED, "stopped"));
+        listings.forEach(listing -> assertThatThrownBy(listing::get).hasCause(stop.join()));
+
+        assertThat(bucket.stat("file")).isEmpty();
+      } finally {
+        slow.complete(true);
       }
     }
   }
