@@ -16,6 +16,7 @@ Of 150 cuts, none then lost a file, and every export was confirmed. The check wa
 
 **What failed.**
 - We first hoped that completing an upload is safe where a PUT is not.
+- A job's completion asked to close its connection. With unread padding, that close became a reset, which now and then lost the reply. `S3StoreTest` caught it, and the header is gone.
 - A MinIO of one process and 16 drives lost nothing in 100 cuts without the fix, so the test needs four.
 - Sending the file again cannot be right: a spent upload and no file are also what a reader leaves who has taken the export away, and who would get it twice. A parked copy of the old file would give that reader an older export after a newer.
 

@@ -43,7 +43,12 @@ public final class Impatience {
   }
 
   static void run(Runnable request) {
-    var _ = await(() -> { request.run(); return true; });
+    var _ =
+        await(
+            () -> {
+              request.run();
+              return true;
+            });
   }
 
   /** Makes a read, or a write of a new file. */
@@ -52,7 +57,8 @@ public final class Impatience {
     if (stop == null) {
       return request.get();
     }
-    CompletableFuture<T> answer = CompletableFuture.supplyAsync(request, Thread::startVirtualThread);
+    CompletableFuture<T> answer =
+        CompletableFuture.supplyAsync(request, Thread::startVirtualThread);
     CompletableFuture<Boolean> ended = answer.handle((_, _) -> true);
     CompletableFuture.anyOf(ended, stop).join();
     if (!ended.completeOnTimeout(false, GRACE.toMillis(), TimeUnit.MILLISECONDS).join()) {

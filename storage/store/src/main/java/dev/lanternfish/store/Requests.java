@@ -20,7 +20,9 @@ public final class Requests {
         item -> requester == null ? request.apply(item) : requester.call(() -> request.apply(item));
     return items.size() <= 1
         ? items.stream().map(request).toList()
-        : items.stream().gather(Gatherers.<T, R>mapConcurrent(AT_ONCE, Impatience.passedOnTo(onBehalf))).toList();
+        : items.stream()
+            .gather(Gatherers.<T, R>mapConcurrent(AT_ONCE, Impatience.passedOnTo(onBehalf)))
+            .toList();
   }
 
   public static <T> void forEach(Collection<T> items, Consumer<? super T> request) {

@@ -271,21 +271,21 @@ public final class S3Store implements ObjectStore {
   @Override
   public List<Listed> list(String keyPrefix) {
     Supplier<List<Listed>> listing =
-            () ->
-                client
-                    .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + keyPrefix))
-                    .contents()
-                    .stream()
-                    .map(
-                        found ->
-                            new Listed(
-                                relative(found.key()),
-                                found.size(),
-                                found.lastModified(),
-                                tag(found.eTag())))
-                    // Not every S3 service lists in order.
-                    .sorted(Comparator.comparing(Listed::key))
-                    .toList();
+        () ->
+            client
+                .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + keyPrefix))
+                .contents()
+                .stream()
+                .map(
+                    found ->
+                        new Listed(
+                            relative(found.key()),
+                            found.size(),
+                            found.lastModified(),
+                            tag(found.eTag())))
+                // Not every S3 service lists in order.
+                .sorted(Comparator.comparing(Listed::key))
+                .toList();
     return request("list", uri(keyPrefix), () -> gate == null ? listing.get() : gate.list(listing));
   }
 
@@ -331,7 +331,10 @@ public final class S3Store implements ObjectStore {
         if (gate == null) {
           read(position, buffer, offset, length);
         } else {
-          Impatience.run(() -> gate.pass(StoreGate.Kind.READ, length, () -> read(position, buffer, offset, length)));
+          Impatience.run(
+              () ->
+                  gate.pass(
+                      StoreGate.Kind.READ, length, () -> read(position, buffer, offset, length)));
         }
       }
 

@@ -120,8 +120,6 @@ final class S3Upload extends Exports.Upload {
   boolean finishParked(Exports.Token token, ObjectStore.@Nullable Listed replaced) {
     Consumer<AwsRequestOverrideConfiguration.Builder> unchanged =
         options -> {
-          // MinIO ends the connection after a 412 without saying so.
-          options.putHeader("Connection", "close");
           if (replaced == null) {
             options.putHeader("If-None-Match", "*");
           } else if (replaced.tag() != null) {

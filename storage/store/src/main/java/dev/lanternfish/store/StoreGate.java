@@ -155,14 +155,15 @@ final class StoreGate {
     if (Requester.current().isPresent()) {
       return lookUp(request);
     }
-    return Impatience.await(() -> {
-      unownedListings.acquireUninterruptibly();
-      try {
-        return lookUp(request);
-      } finally {
-        unownedListings.release();
-      }
-    });
+    return Impatience.await(
+        () -> {
+          unownedListings.acquireUninterruptibly();
+          try {
+            return lookUp(request);
+          } finally {
+            unownedListings.release();
+          }
+        });
   }
 
   /** Makes a request on this thread, when its turn comes. */

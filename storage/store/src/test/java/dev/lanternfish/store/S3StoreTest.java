@@ -100,6 +100,15 @@ class S3StoreTest extends ObjectStoreContract {
     }
   }
 
+  @Test
+  void noCompletionLosesItsReply() {
+    try (ObjectStore store = emptyStore()) {
+      for (int size = 0; size < 100; size++) {
+        replace(store, store.stat("key").orElse(null), size);
+      }
+    }
+  }
+
   private static void replace(ObjectStore store, ObjectStore.@Nullable Listed old, int size) {
     assertThat(store.exports().finish("key", parked(store, size), old)).isTrue();
   }

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.activity;
 
-import dev.lanternfish.store.Impatience;
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -21,6 +20,7 @@ import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.scheduler.Demand;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
+import dev.lanternfish.store.Impatience;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.time.Duration;
 import java.time.Instant;

@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.audit;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -13,6 +11,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.LongPredicate;
 import java.util.regex.Matcher;
@@ -61,7 +61,8 @@ public final class KeptFiles {
     List<KeptFile> files = new ArrayList<>();
     for (ObjectStore.Listed file : store.list(FOLDER)) {
       Matcher key = KEY.matcher(file.key());
-      if (key.matches() && !unreadable.contains(file.key())
+      if (key.matches()
+          && !unreadable.contains(file.key())
           && Longs.tryParse(key.group(1)) instanceof Long writer
           && processes.test(writer)) {
         files.add(new KeptFile(file.key(), writer));

@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.coordination;
 
-import dev.lanternfish.store.Impatience;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.Impatience;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;

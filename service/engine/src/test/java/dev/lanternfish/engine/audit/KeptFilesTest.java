@@ -59,7 +59,9 @@ class KeptFilesTest {
     assertThat(kept.read(found)).isEmpty();
     kept.delete(found.stream().map(KeptFiles.KeptFile::key).toList());
 
-    assertThat(bucket.list("")).extracting(ObjectStore.Listed::key).containsExactly("audit/2027.01");
+    assertThat(bucket.list(""))
+        .extracting(ObjectStore.Listed::key)
+        .containsExactly("audit/2027.01");
   }
 
   @Test

@@ -1,9 +1,9 @@
 package dev.lanternfish.store.catalog;
 
-import dev.lanternfish.store.Impatience;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.Impatience;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Patience;
 import dev.lanternfish.store.Requests;
@@ -192,7 +192,7 @@ public final class Catalog {
   public UUID bookmark(long version, Predicate<String> keys) {
     CatalogSnapshot whole = walkBackTo(version);
     CatalogSnapshot part = whole.retaining(keys, whole);
-return Impatience.await(() -> log.bookmark(part));
+    return Impatience.await(() -> log.bookmark(part));
   }
 
   /** Fails with the name of a needed bookmark that is missing or damaged. */
@@ -304,7 +304,7 @@ return Impatience.await(() -> log.bookmark(part));
    */
   public CatalogSnapshot commit(Function<CatalogSnapshot, Change> update) {
     // This thread may write the entry of other commits too.
-return Impatience.never(() -> writer.commit(update));
+    return Impatience.never(() -> writer.commit(update));
   }
 
   /** A commit lost every race for the log's next number, though it conflicted with nothing. */

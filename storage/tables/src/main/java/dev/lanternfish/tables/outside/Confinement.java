@@ -63,7 +63,7 @@ record Confinement(ObjectStore store, NodeEnvironment node) {
   }
 
   private static Path resolved(String uri) {
-    return uri.startsWith("s3://") ? normalized(uri) : realPath(Locations.localPath(uri));
+    return uri.startsWith("file:") ? realPath(Locations.localPath(uri)) : normalized(uri);
   }
 
   /** Some S3 services resolve dots and doubled slashes as a file system does. */

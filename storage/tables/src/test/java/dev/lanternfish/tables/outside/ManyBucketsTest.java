@@ -1,10 +1,7 @@
 package dev.lanternfish.tables.outside;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.store.Impatience;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
@@ -12,9 +9,12 @@ import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpHandlers;
 import com.sun.net.httpserver.HttpServer;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.Requester;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.store.Impatience;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
