@@ -122,7 +122,10 @@ final class Influences {
       case Term.Special _ ->
           at(
               new Place(place.outer, place.negated != Logic.is(term, Expr.Form.NOT)),
-              () -> computed(term, parts(term)));
+              () -> {
+                Influence all = computed(term, parts(term));
+                return isInequality(term) ? Picks.withoutEither(all) : all;
+              });
     };
   }
 
@@ -137,6 +140,20 @@ final class Influences {
     Influence found = find.get();
     place = before;
     return found;
+  }
+
+  /** Whether a term spells {@code <>} otherwise. */
+  private boolean isInequality(Term term) {
+    return Logic.is(term, Expr.Form.NOT)
+        ? isEquality(term.arguments().getFirst())
+        : Logic.is(term, Expr.Form.IS_DISTINCT_FROM) && !place.negated;
+  }
+
+  /** With a subquery of one row, IN is one too. */
+  private static boolean isEquality(Term term) {
+    return term instanceof Term.Subquery one
+        ? Rels.hasExactlyOneRow(one.query()) && isEquality(one.value())
+        : term instanceof Term.Call call && call.function().equals("=");
   }
 
   private List<Influence> parts(Term term) {
@@ -180,6 +197,12 @@ final class Influences {
     if (keepsFirstCopy(call)) {
       return all.withoutPath().with(Trait.CONTENT);
     }
+    if (call.function().matches("-|=|[<>]=?")) {
+      all = all.and(Picks.fromTheEnd(parts.getFirst(), parts.getLast()));
+    }
+    if (call.function().equals("=")) {
+      all = all.and(Picks.fromTheEnd(parts.getLast(), parts.getFirst()));
+    }
     if (call.function().matches("[<>]=?") && all.has(Trait.PATH)) {
       all = all.with(Trait.TIME);
     }
@@ -199,11 +222,7 @@ final class Influences {
     if (call.function().equals("<>") || !sides.stream().allMatch(Influence::isOfFiles)) {
       // A rank or a difference picks by itself, but an extreme only where files must match it.
       return sides.stream()
-          .map(
-              side ->
-                  side.trend().equals(Trends.UNKNOWN)
-                      ? side
-                      : Picks.without(End.LEAST, Picks.without(End.GREATEST, side)))
+          .map(side -> side.trend().equals(Trends.UNKNOWN) ? side : Picks.withoutEither(side))
           .toList();
     }
     if (call.function().equals("=")) {
@@ -226,10 +245,16 @@ final class Influences {
 
   /** The others are then rejected as duplicates, even if their paths chose the one to keep. */
   private boolean keepsFirstCopy(Term.Call call) {
-    return call.function().matches("<|<?=")
-        && call.arguments().getFirst() instanceof Variable number
+    if (!call.function().matches("[<>]=?|=")) {
+      return false;
+    }
+    boolean isMirrored =
+        call.function().startsWith(">")
+            || (call.function().equals("=") && is(1, call.arguments().getFirst()));
+    List<Term> sides = isMirrored ? call.arguments().reversed() : call.arguments();
+    return sides.getFirst() instanceof Variable number
         && copyNumbers.contains(number)
-        && is(call.function().equals("<") ? 2 : 1, call.arguments().getLast());
+        && is(call.function().endsWith("=") ? 1 : 2, sides.getLast());
   }
 
   private static boolean is(long number, Term term) {
@@ -304,12 +329,12 @@ final class Influences {
       case Rel.Sort _, Rel.Compute _ -> hasOnlyTies(((Rel.Unary) rel).input());
       case Rel.Filter filter ->
           Logic.conjuncts(filter.condition()).stream()
-              .filter(test -> test instanceof Term.Call call && call.function().equals("="))
-              .flatMap(test -> test.arguments().stream())
+              .filter(Influences::isEquality)
+              .flatMap(test -> Trail.append(test.arguments(), test).stream())
               .anyMatch(
                   side ->
                       side instanceof Term.Subquery extreme
-                          && Terms.variables(extreme).isEmpty()
+                          && Rels.free(extreme.query()).isEmpty()
                           && !of(extreme.value()).picks().isEmpty());
       default -> false;
     };

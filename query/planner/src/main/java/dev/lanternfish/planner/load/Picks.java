@@ -85,6 +85,19 @@ final class Picks {
     return end == End.LEAST && !rest.equals(side) ? rest.with(Trait.UNDIRECTED) : rest;
   }
 
+  static Influence withoutEither(Influence side) {
+    return without(End.LEAST, without(End.GREATEST, side));
+  }
+
+  /** A rank that is to reach a count, or is taken from one, may seek the other end of its order. */
+  static Influence fromTheEnd(Influence count, Influence rank) {
+    return count.has(Trait.UNDIRECTED)
+            && count.picks().isEmpty()
+            && rank.trend().equals(Trends.UNKNOWN)
+        ? rank.asCause().mapPicks(pick -> new Pick(pick.end().opposite(), pick.among()))
+        : Influence.NONE;
+  }
+
   /** Picks of whole files decide, and must agree. Those of single rows count only without them. */
   static Losers judge(List<Influence> tests) {
     Influence all = Influence.all(tests);

@@ -172,6 +172,7 @@ class FilteredLoadsTest {
         "INSERT INTO t SELECT id FROM n WHERE day < 9 AND v > 1",
         "INSERT INTO t SELECT DISTINCT ON (id) id FROM n ORDER BY id, day",
         "INSERT INTO t SELECT id FROM (SELECT *, row_number() OVER (PARTITION BY id ORDER BY day) r FROM n) x WHERE r = 1",
+        "INSERT INTO t SELECT id FROM (SELECT *, row_number() OVER (PARTITION BY id ORDER BY day) r FROM n) x WHERE 1 = r",
         "INSERT INTO t SELECT id FROM (SELECT *, row_number() OVER (PARTITION BY id ORDER BY day DESC) r FROM n) x WHERE r < 2",
         "INSERT INTO t SELECT id FROM (SELECT *, rank() OVER (ORDER BY v, day) r FROM n) x WHERE r = 1",
         "INSERT INTO t SELECT id FROM (SELECT *, max(day) OVER () m FROM n) x WHERE day <= m AND v > 1",

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -105,6 +106,11 @@ class PickedLoadsTest {
         "filename = (SELECT filename FROM n ORDER BY day / 9, day DESC LIMIT 1)",
         "filename = (SELECT filename FROM n ORDER BY day = 2 DESC, day LIMIT 1)",
         "filename IN (SELECT min(filename) FROM n GROUP BY id / 9)",
+        "day = (SELECT min(day) FROM n) AND day NOT IN (SELECT max(day) FROM n)",
+        "day = (SELECT min(day) FROM n) AND NOT day = (SELECT max(day) FROM n)",
+        "day IS NOT DISTINCT FROM (SELECT min(day) FROM n) AND day IS DISTINCT FROM (SELECT max(day) FROM n)",
+        "filename = (SELECT max(filename) FROM n WHERE day IN (SELECT min(day) FROM n))",
+        "filename = (SELECT filename FROM n WHERE day NOT IN (SELECT max(day) FROM n) LIMIT 1)",
         "day = (SELECT min(day) FROM n) AND day < (SELECT max(day) FROM n)",
         "day = (SELECT min(day) FROM n WHERE day <> (SELECT max(day) FROM n))"
       })
@@ -141,6 +147,13 @@ class PickedLoadsTest {
   }
 
   @Test
+  @KnownBug("Z4145")
+  void theNewestDayMayBeHeldBackByADifference() throws Exception {
+    whatBreaksTiesOrHoldsBackLosesNoBacklog(
+        "day = (SELECT min(day) FROM n) AND (SELECT max(day) FROM n) - day >= 1");
+  }
+
+  @Test
   void aSlowerShopKeepsItsOpenDays() throws Exception {
     startAfresh();
     for (int id : List.of(11, 12, 13, 21, 22, 23)) {
@@ -165,8 +178,9 @@ class PickedLoadsTest {
       strings = {
         "filename = (SELECT filename FROM n ORDER BY abs(id - 2) LIMIT 1)",
         "filename = (SELECT filename FROM n ORDER BY day = 2 DESC LIMIT 1)",
-        "filename = (SELECT filename FROM n WHERE day NOT IN (SELECT max(day) FROM n) LIMIT 1)",
         "filename = (SELECT filename FROM n ORDER BY id / 3 DESC, day LIMIT 1)",
+        "(SELECT *, row_number() OVER (ORDER BY day) r, count(*) OVER () c FROM n) x WHERE r = c",
+        "(SELECT *, row_number() OVER (ORDER BY day) r, count(*) OVER () c FROM n) x WHERE c - r < 1",
         "day IN ((SELECT min(day) FROM n), (SELECT max(day) FROM n))",
         "day = (SELECT avg(day) FROM n) OR day < (SELECT avg(day) FROM n)"
       })

@@ -1,0 +1,15 @@
+# Z4145. Some sound picks of files are refused for their spelling
+Status: open
+Found by: an independent tester (a model), on the fix of Z3505
+Test: `PickedLoadsTest.theNewestDayMayBeHeldBackByADifference`
+
+This is a regression from the fixes of Z3505 and Z3506. A load whose picks seem to disagree fails with 0A000, and records nothing: see [the design](../files-that-count-as-loaded.md).
+An extreme that only holds a file back, or breaks a tie, is told from a pick by its form.
+
+`NOT IN`, `NOT =` and `IS DISTINCT FROM` now count as `<>`, `IN (SELECT max(...))` as `=`, and `1 = rn` as `rn = 1`. No tester has tried that. These are still refused:
+
+- the oldest day, with the newest held back by a difference or `EXISTS`;
+- the oldest day, with each day's `max(filename)`, or with `HAVING max(ts) - min(ts) > ...`;
+- `ORDER BY abs(...)`, a comparison with an average, and each key's first two versions. 0.4.0 ran these rightly.
+
+Undoing the fixes was rejected, since the guess that they replace lost files.
