@@ -5,4 +5,4 @@ Test: `PostgresCatalogTest.bothSidesOfAJoinGetConnectionsUnderASmallLimit`
 
 With `CONNECTION LIMIT 5`, one side's parts took all connections and held them while they waited for the other side, which failed after two minutes.
 
-**Fix.** A statement with several scans divides the connections that are free at its snapshot among them. The tests were seen to fail first. No tester has tried the fix. Fixed later: [Z3547](Z3547-fewer-connections-than-scans.md).
+**Fix.** A statement with several scans divides the connections that are free at its snapshot among them. The tests were seen to fail first. No tester has tried the fix. Still open in part: [Z3547](Z3547-fewer-connections-than-scans.md).

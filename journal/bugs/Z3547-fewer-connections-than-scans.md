@@ -1,5 +1,5 @@
 # Z3547. A join can wait for itself if PostgreSQL has fewer connections than it has scans
-Status: fixed
+Status: open
 Found by: a developer (a model), fixing Z3422
 Test: `PostgresCatalogTest.theSidesOfAJoinTakeTurnsAtOneConnection`, `PostgresCatalogTest.rowsThatWaitedOnTheDiskAreUnchanged`
 
@@ -9,6 +9,8 @@ A reader cannot hang up and go on later, since a view need not give its rows in 
 
 **Fix.** In a statement with several scans, a reader whose pages nobody takes for a second tries another connection. If the server is full, it moves its rows to the node's disk until they are wanted again. Every reader hangs up after its last row.
 
-**Cost.** A waiting reader connects after 1 s, and then less often, down to every 16 s. Waiting rows may take half of the free space in the node's temporary folder. Beyond that the reader keeps its connection, and the other side fails after two minutes.
+**Cost.** A waiting reader connects after 1 s, and then less often, down to every 16 s. Waiting rows may take half of the free space in the node's temporary folder.
+
+**Open** beyond that: the reader keeps its connection, and the other side fails after two minutes. No test fills the disk to show it.
 
 The first test was seen to fail first.

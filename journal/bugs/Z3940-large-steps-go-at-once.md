@@ -1,5 +1,5 @@
 # Z3940. On a slow machine, all waiting large steps go at once
-Status: fixed
+Status: open
 Found by: a developer (a model), looking for chance in `OutsideInputsTest`
 Test: `StepTurnsTest.aTurnThatLastsTooLongGoesToTheNextAlone`, `OutsideInputsTest.itRunsOrFailsAlone`
 
@@ -10,4 +10,4 @@ That test was not seen to fail. The code and the collector's log showed two ways
 
 **Cost.** Each stalled step holds the others up for 10 s, where all together did before. Inputs just below the threshold are still uncounted.
 
-In one run afterwards, the arrays forced no compaction. Long CSV fields and xz dictionaries still did, so the test is less likely to fail, but not certain to pass.
+**Open.** In one run afterwards, the arrays forced no compaction. Long CSV fields and xz dictionaries still did, so the test is less likely to fail, but not certain to pass. No test fails on it for sure.

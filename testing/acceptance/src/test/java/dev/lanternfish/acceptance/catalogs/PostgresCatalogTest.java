@@ -19,6 +19,7 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.LocalPorts;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Change;
@@ -27,6 +28,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -1059,12 +1061,7 @@ class PostgresCatalogTest {
 
   @Test
   void anOlderCopyIsOrderedOnlyByLabelsThatFitIt() throws Exception {
-    Path folder = Files.createDirectory(cluster.dir().resolve("awaited"));
-    server.run(
-        """
-        CREATE TYPE grade AS ENUM ('low', 'mid', 'high');
-        CREATE TABLE graded AS SELECT unnest(enum_range(NULL::grade)) AS g, 'file' AS name""");
-    admin.run("CREATE LOCATION awaited WITH (url = '%s')".formatted(folder));
+    Path folder = createGrades();
     stopOnAnOlderCopy("fitting", "max(g)", "true");
     stopOnAnOlderCopy("filtered", "count(g)", "g > 'low'");
     stopOnAnOlderCopy("renamed", "max(g)", "true");
@@ -1081,6 +1078,33 @@ class PostgresCatalogTest {
     admin.run("WAIT FOR JOB unordered");
 
     assertThat(rows("SELECT * FROM older_fitting, older_unordered")).isEqualTo("high|3|3|3");
+  }
+
+  @KnownBug("Z3540")
+  @Test
+  void anOlderCopyKeepsItsOrderOnceItsTableIsGone() throws Exception {
+    Path folder = createGrades();
+    stopOnAnOlderCopy("bereft", "max(g)", "true");
+    Files.writeString(folder.resolve("file"), "x");
+    server.run("DROP TABLE graded");
+
+    admin.run("RESUME JOB bereft");
+    admin.run("WAIT FOR JOB bereft");
+
+    assertThat(rows("TABLE older_bereft")).isEqualTo("high|3");
+  }
+
+  /** Returns the empty folder in which the jobs look for their file. */
+  private static Path createGrades() throws Exception {
+    Path folder = Files.createTempDirectory(cluster.dir(), "awaited");
+    server.run(
+        """
+        DROP TABLE IF EXISTS graded; DROP TYPE IF EXISTS grade;
+        CREATE TYPE grade AS ENUM ('low', 'mid', 'high');
+        CREATE TABLE graded AS SELECT unnest(enum_range(NULL::grade)) AS g, 'file' AS name""");
+    admin.run("DROP LOCATION IF EXISTS awaited");
+    admin.run("CREATE LOCATION awaited WITH (url = '%s')".formatted(folder));
+    return folder;
   }
 
   /** The job copies its rows while the server hides the labels, and then lacks a file. */
@@ -1181,6 +1205,7 @@ class PostgresCatalogTest {
       session.run("BEGIN; DECLARE c CURSOR FOR " + query.formatted("crowd.public"));
       long hash = hashOf(session.rows("FETCH 1 FROM c"));
       await()
+          .atMost(Duration.ofMinutes(2))
           .until(
               () ->
                   server.number("SELECT count(*) FROM pg_stat_activity WHERE usename = 'crowd'")
