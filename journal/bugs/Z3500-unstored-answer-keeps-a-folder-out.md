@@ -11,4 +11,4 @@ An answer that only judges a row with its path, as `ai_filter(filename || body)`
 
 **Cost.** Such a load fails even if the answers would have let the file in, or if its day will never come. Carrying each row's file through the write was weighed, and not built: a rejected file would be asked about in every run, until it passed by chance.
 
-By the code, such answers are still bought twice if a gate needs them, as in `GROUP BY` an answer with `HAVING max(day) < 3`.
+The same query can also buy such answers twice: [Z3900](Z3900-load-buys-unstored-answers-twice.md).

@@ -10,4 +10,4 @@ A statement that reads its target, as any `MERGE` does, judges late copies itsel
 
 **Cost.** One more read of the files. And two `INSERT`s can now be refused: one that keeps the first of differing versions in this form, which 0.4.0 ran, and a backlog for each value of a column within the files, which no release ran.
 
-`ComposedLoadsTest` has that backlog among its gates, and required it to load. No rule gives both that and this fix. It now accepts this one refusal for that gate alone, and then requires that no file is lost.
+`ComposedLoadsTest` has that backlog among its gates, and required it to load. No rule gives both that and this fix. It now always runs that gate in a `MERGE`, and `FilteredLoadsTest.anInsertOfEachKeysOldestFolderFailsAndLosesNoFile` has the `INSERT`.

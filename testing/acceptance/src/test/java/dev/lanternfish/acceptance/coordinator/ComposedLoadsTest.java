@@ -1,12 +1,12 @@
 package dev.lanternfish.acceptance.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -126,18 +126,12 @@ class ComposedLoadsTest {
         rows.add(List.of(String.valueOf(10 * day + row)));
       }
     }
-    String call = "read_csv(%s, only_new => true)".formatted(Sql.literal(drop));
-    String statement = statement(seed, call);
+    String statement =
+        statement(seed, "read_csv(%s, only_new => true)".formatted(Sql.literal(drop)));
     for (int limit : List.of(1, 2, 3, 9, 9, 9, 9)) {
-      try {
-        sql.run(statement.replace("?", String.valueOf(limit)));
-      } catch (SQLException e) {
-        // Only this gate may as well drop duplicates (Z3506). Its refusal must lose no file.
-        assertThat(e.getMessage()).as(statement).contains("earlier files have the keys");
-        assertThat(statement).contains("PARTITION BY v ORDER BY day").doesNotContain("MERGE");
-        sql.run("INSERT INTO t SELECT id FROM " + call);
-        break;
-      }
+      assertThatCode(() -> sql.run(statement.replace("?", String.valueOf(limit))))
+          .as(statement)
+          .doesNotThrowAnyException();
       if (limit == 1) {
         assertThat(sql.number("SELECT count(*) FROM t")).as(statement).isLessThan(rows.size());
       }
@@ -165,6 +159,9 @@ class ComposedLoadsTest {
       }
       relation = "(" + form.replace("@", relation) + ")";
     }
-    return with + WRITES.get(random.nextInt(WRITES.size())).replace("@", relation);
+    // An INSERT could as well mean to drop duplicates by this gate, and is refused (Z3506).
+    boolean needsMerge = forms.stream().anyMatch(form -> form.contains("PARTITION BY v"));
+    String write = needsMerge ? WRITES.getLast() : WRITES.get(random.nextInt(WRITES.size()));
+    return with + write.replace("@", relation);
   }
 }

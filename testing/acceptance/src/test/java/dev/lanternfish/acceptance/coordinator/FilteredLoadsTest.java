@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -471,6 +472,30 @@ class FilteredLoadsTest {
     arrive("day=1/b.csv", "id\n1");
     assertFails(sql, over(statement), "0A000").hasMessageContaining("day=2/a.csv");
     assertThat(load("")).containsExactly(1, 2);
+  }
+
+  @Test
+  void anInsertOfEachKeysOldestFolderFailsAndLosesNoFile() throws Exception {
+    arriveDays(1, 3);
+    assertFails(
+            sql,
+            over(
+                "INSERT INTO t SELECT id FROM (SELECT *, dense_rank() OVER (PARTITION BY id / 9 ORDER BY day) r FROM n) x WHERE r = 1"),
+            "0A000")
+        .hasMessageContaining("earlier files have the keys");
+    assertThat(sql.rows("TABLE t")).isEmpty();
+    assertThat(load("")).containsExactly(1, 2, 3);
+  }
+
+  @Test
+  @KnownBug("Z3900")
+  void anAnswerThatIsNotStoredIsBoughtOnceThoughAGateNeedsIt() throws Exception {
+    arriveDays(1, 2);
+    sql.run("SET model_cache = off");
+    long before = cluster.gateway().stats().arrivals;
+    run(
+        "INSERT INTO t SELECT min(id) FROM n GROUP BY ai_summarize('row ' || id) HAVING max(day) < 3");
+    assertThat(cluster.gateway().stats().arrivals - before).isEqualTo(2);
   }
 
   private void listDays() throws SQLException {
