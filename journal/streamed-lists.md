@@ -28,4 +28,14 @@ A list was taken to be the leftmost leaf. In `FROM (SELECT max(id) ...) m, gener
 One core probes such a join. If the other side is over 64 MB and the list is expected to be smaller, the join is planned as before and the sort stays: most recursions are short, and should not bring a large table to one node.
 A LIMIT over a left join from a short list now reads all of the join, unless its rows have [many partners](bugs/Z3665-limit-waits-for-many-partners.md). Neither cost was measured.
 
+## Lists in second place
+A `UNION ALL` of lists is sorted by branch, and then by each branch's positions. `StreamedLists` gives each branch a sort of its own, and a `Concatenation` reads them in turn through bounded queues.
+A LIMIT for each branch, or a merge, would be less code. Both wait for a later branch, which may never give a row, so neither was built.
+
+Reading a join's right side again for each left row was not needed: in an inner join the list that may be longer leads, and the other is held.
+
+## A run for each outer value
+Decorrelation runs a subquery for all outer values at once, so its LIMIT can end nothing. Over an endless list, `DomainJoin` makes the subquery the step of a recursion that runs once for each value. The later rules know that node already.
+Each value starts a small task and builds its joins again. So it is done only where the other plan could not end. The first rule for that took in too much ([Z4160](bugs/Z4160-finite-union-runs-for-each-row.md)).
+
 What is left is [Z3563](bugs/Z3563-long-list-in-second-place.md) and [Z3564](bugs/Z3564-endless-list-beside-a-large-table.md).

@@ -1,7 +1,7 @@
 # Q3. A LIMIT does not stop an endless recursion in a subquery or below a window
 Status: open
 Found by: an independent tester (a model), while comparing SQL with PostgreSQL
-Test: `CornersTest.aLimitStopsAnEndlessRecursionThatDropsDuplicates`; the fixed part: `CornersTest.aLimitOfSeveralRowsStopsAnEndlessRecursionInASubquery`, `CornersTest.aLimitStopsAnEndlessRecursion`
+Test: `CornersTest.aLimitStopsAWalkOfACycleThatCountsItsSteps`; the fixed part: `CornersTest.aSubqueryReadsOnlyWhatItWantsOfAnEndlessList`, `CornersTest.aLimitOfSeveralRowsStopsAnEndlessRecursionInASubquery`, `CornersTest.aLimitStopsAnEndlessRecursion`
 
 **How it showed.** A correlated subquery with an endless recursion and `LIMIT 1` ran until it was cancelled. So did `row_number() OVER ()` on such a
 recursion under a LIMIT. PostgreSQL answers at once.
@@ -14,5 +14,8 @@ It costs a second test of each row.
 
 For a larger LIMIT or an OFFSET, which had run until it was cancelled too, each row counts its ancestors that pass, and a path ends when it has enough.
 
-**Open.** Such a LIMIT over `UNION`, where the count would tell equal rows apart, or over a step with `DISTINCT`, a window or a LIMIT; a subquery whose recursion has a branch that never passes; an endless recursion under a correlated subquery or a computed
-count; and a very long `generate_series` in such a subquery. A window also reads a few thousand rows ahead, so a series that overflows by then fails.
+A list that plainly has no end now [runs for each outer value](../streamed-lists.md#a-run-for-each-outer-value), so that its LIMIT or `EXISTS` can stop it: a recursion that only counts, or a series with a constant end over 100 million rows away.
+A computed count ends a list too, and a window's first chunks are small. The `UNION` query was an expected failure before. The 66 generated queries agree with PostgreSQL on a bounded list.
+
+**Open.** A recursion with a condition or a join, which may well end, still runs for all outer rows at once. If it has no end, it hangs under a computed count, under a LIMIT above 1 with `UNION`, `DISTINCT` or a window, with a branch that never passes,
+and if it uses no outer value itself. So does any such subquery with a model call, or with a series whose far end is computed.

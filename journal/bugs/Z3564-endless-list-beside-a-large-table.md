@@ -7,3 +7,6 @@ A list [streams](../streamed-lists.md) only past a side that is expected to be u
 So it is, as in 0.4.0, for a correlated subquery with its own LIMIT, a division or a model predicate, and for a left join on `OR`.
 
 Always streaming is one line, in `StreamedLists.holdsLeft`. It was rejected, since every short recursion under a LIMIT would then bring a table of any size to one node. A fix would run the list for a while, and choose the plan by whether it ended.
+
+Since [Z3563](Z3563-long-list-in-second-place.md) was narrowed, this holds for a list in a union or on the right of a join too, which gave any rows before.
+A join of two lists also sorts the partners of each leading row, and so waits for one row after the LIMIT's last. If an endless list has none that passes, it hangs. No fix was tried.

@@ -48,6 +48,38 @@ class AllPairsTest {
     aSubqueryWithNoEqualityStopsAtItsLimit("customers WHERE ai_filter(name, 'Is it?') AND");
   }
 
+  @Test
+  void aDifferenceFromAnyOfAFilteredListMakesNoPairs() {
+    assertMakesNoPairs(
+        "SELECT id FROM tickets WHERE customer <> ANY (SELECT customer_id FROM customers WHERE ai_filter(name, 'Is it?'))");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "LIMIT id % 3",
+        "UNION ALL SELECT name FROM customers WHERE customer_id <> id LIMIT 3"
+      })
+  void eachJoinStopsAtAComputedCountOrBelowAUnion(String rest) {
+    assertThat(
+            Quillfield.explain(
+                    "SELECT id, name FROM tickets, LATERAL (SELECT name FROM customers WHERE customer_id <> customer "
+                        + rest
+                        + ") c")
+                .lines())
+        .filteredOn(line -> line.contains("NestedLoopJoin"))
+        .isNotEmpty()
+        .allMatch(line -> line.contains("until each row has enough"));
+  }
+
+  @Test
+  void aRecursionThatEndsInACycleRunsOnceForAllOuterRows() {
+    assertThat(
+            Quillfield.explain(
+                "WITH RECURSIVE c (i) AS (SELECT 1 UNION SELECT (i + 1) % 7 FROM c) SELECT id FROM tickets WHERE EXISTS (SELECT FROM customers JOIN c ON i = country WHERE customer_id = id + 1)"))
+        .doesNotContain("For each row");
+  }
+
   private void assertMakesNoPairs(String sql) {
     assertThat(
             SharedQueries.nodes(

@@ -4,6 +4,7 @@ import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.expr.value.Intervals;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Limit;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.Logic;
@@ -11,6 +12,7 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Tells rows whose order stems from a sort or a list from those of a table, which have none. */
@@ -70,6 +72,29 @@ public final class ListedRows {
         };
   }
 
+  /**
+   * Whether a sort might never get its rows: past calls that stay below it, or from an endless list
+   * whose partners run out.
+   */
+  static boolean mayKeepASortWaiting(Rel rel) {
+    if (rel instanceof Rel.Compute selected) {
+      return mayKeepASortWaiting(selected.input());
+    }
+    return Rels.nodes(rel).stream()
+        .anyMatch(
+            node ->
+                switch (node) {
+                  case Rel.Filter(Rel.Join join, Term test)
+                      when hasNoEnd(join.right())
+                          && Terms.uses(test, Rels.variables(join.right())) ->
+                      true;
+                  case Rel.Filter filter -> Terms.takesRandomAnswer(filter.condition());
+                  case Rel.Join join when hasNoEnd(join.right()) ->
+                      !join.condition().equals(Logic.TRUE);
+                  default -> Rels.terms(node).stream().anyMatch(Terms::hasCalls);
+                });
+  }
+
   /** Of two joined lists one is held, so one that may have no end must lead. */
   static Rel withLongListsFirst(Rel rel) {
     Rel node =
@@ -95,11 +120,33 @@ public final class ListedRows {
         : Math.max(MOST_SORTED_ROWS, longestSeries(list));
   }
 
-  /** Whether it is a recursion whose step gives a row for each row. */
+  /** Whether it is a recursion whose step gives a new row for each row. */
   private static boolean neverEnds(Rel node) {
     return node instanceof Rel.Recursive recursive
         && Rels.nodes(recursive.step().rel()).stream()
-            .allMatch(part -> part instanceof Rel.Compute || part instanceof Rel.LastRound);
+            .allMatch(part -> part instanceof Rel.Compute || part instanceof Rel.LastRound)
+        && (!recursive.distinct() || counts(recursive.step().rel(), recursive.step().outputs()));
+  }
+
+  /** Whether a step adds a constant to a column, so that no row comes again. */
+  private static boolean counts(Rel step, List<Term> outputs) {
+    if (step instanceof Rel.Compute(Rel input, List<Assignment> values)) {
+      return counts(
+          input,
+          outputs.stream()
+              .map(output -> Terms.substitute(output, Terms.definitions(values)))
+              .toList());
+    }
+    var last = (Rel.LastRound) step;
+    return IntStream.range(0, last.variables().size())
+        .anyMatch(
+            i ->
+                outputs.get(last.positions().get(i))
+                        instanceof Term.Call(String operator, List<Term> operands, _)
+                    && (operator.equals("+") || operator.equals("-"))
+                    && operands.getFirst().equals(last.variables().get(i))
+                    && operands.getLast() instanceof Term.Literal(_, Long amount)
+                    && amount != 0);
   }
 
   private static boolean isList(Rel rel) {

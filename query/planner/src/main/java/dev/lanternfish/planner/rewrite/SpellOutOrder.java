@@ -216,7 +216,9 @@ public final class SpellOutOrder {
       }
       case Rel.Window window when window.orderBy().isEmpty() -> ofWindow(window);
       case Rel.Limit limit when !Rels.free(limit).isEmpty() -> ofLimit(limit);
-      case Rel.Limit limit when keepsPlan && ListedRows.hasLongListInSecondPlace(limit.input()) ->
+      case Rel.Limit limit
+          when ListedRows.hasLongListInSecondPlace(limit.input())
+              && (keepsPlan || ListedRows.mayKeepASortWaiting(limit.input())) ->
           node;
       case Rel.Limit _
           when ListedRows.withLongListsFirst(node) instanceof Rel.Limit limit

@@ -36,7 +36,7 @@ class GeneratedDeadlinesTest {
 
   /**
    * These may take a second relation. None stops calls early, as a LIMIT or an EXISTS does: such
-   * jobs send no batch, and their calls vary with timing.
+   * jobs send no batch, and their calls vary with timing (Z3960).
    */
   private static final List<String> OPERATORS =
       List.of(
@@ -93,11 +93,23 @@ class GeneratedDeadlinesTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void aDeadlineGivesTheSameRowsForNoMore(int seed) throws SQLException {
+    compare(seed, OPERATORS, 0.25);
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  @KnownBug(value = "Z3960", intermittent = true)
+  void soItDoesBesideACountThatStopsItsCalls(int seed) throws SQLException {
+    compare(seed, List.of("SELECT * FROM (%s) t WHERE (SELECT count(*) FROM (%s) u) > 0"), 1);
+  }
+
+  /** Takes the share of the operators' second relations that have calls. */
+  private void compare(int seed, List<String> operators, double asked) throws SQLException {
     var random = new SplittableRandom(seed);
     String query = pick(random, CALLS).formatted("SELECT * FROM tickets");
     for (int steps = random.nextInt(1, 3); steps > 0; steps--) {
-      String other = maybeAsked(random, 0.25, pick(random, TABLES));
-      query = maybeAsked(random, 0.4, pick(random, OPERATORS).formatted(query, other));
+      String other = maybeAsked(random, asked, pick(random, TABLES));
+      query = maybeAsked(random, 0.4, pick(random, operators).formatted(query, other));
     }
     sql.run(
         "SET model_hedging = off; SET small_table_rows = " + (random.nextBoolean() ? 1 : 10_000));

@@ -50,6 +50,7 @@ class ListOrderTest {
         .gateway()
         .configure(Map.of("true_percent", 100, "tail_min", "100ms", "tail_max", "150ms"));
     sql = CLUSTER.connect();
+    sql.run("CREATE MODEL warm WITH (gateway = 'main', temperature = 0.7)");
     sql.run(
         "CREATE TABLE ids AS SELECT id, md5(id::text) AS hash FROM generate_series(1, 300000) id");
     sql.run("SET model_cache = 'off'; SET model_hedging = 'off'; SET statement_timeout = '60s'");
@@ -126,6 +127,29 @@ class ListOrderTest {
     assertGives(
         "WITH RECURSIVE list (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM list WHERE n < 9 AND ai_filter('SLOWROW' || n, 'Is it?')) %s",
         "SELECT array_agg(n ORDER BY n) FROM (TABLE list UNION ALL SELECT 99 LIMIT 9) s", 1, 9);
+  }
+
+  @Test
+  @KnownBug("Z3563")
+  void soItDoesForALateralRecursion() throws Exception {
+    assertGives(
+        "%s",
+        "SELECT array_agg(n ORDER BY n) FROM (SELECT n FROM (VALUES (1), (11)) v (k), LATERAL (WITH RECURSIVE r (n) AS (SELECT k UNION ALL SELECT n + 1 FROM r WHERE n < k + 5) TABLE r) r LIMIT 3) s",
+        1,
+        3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT ai_complete('row ' || n, model => 'warm') FROM %s UNION ALL SELECT 'last'",
+        "SELECT n FROM (VALUES (4), (2)) v (k) JOIN %s ON n = k",
+        "SELECT n FROM (VALUES (4), (2)) v (k), %s WHERE n = k",
+        "SELECT n FROM (VALUES (4), (2)) v (k) LEFT JOIN %s ON n = k"
+      })
+  void aLimitStopsAnEndlessListThatCannotStreamInOrder(String query) throws Exception {
+    assertThat(sql.rows(query.formatted("generate_series(1, 9000000000000000) n") + " LIMIT 2"))
+        .hasSize(2);
   }
 
   @Test

@@ -462,6 +462,16 @@ class MovedCallsTest {
   }
 
   @Test
+  @KnownBug("Z3803")
+  void aSubqueryOnAPlainListSparesOtherGroupsUnderALimit() throws Exception {
+    assertThat(
+            sql.rows(
+                "SELECT * FROM (SELECT ticket, array_agg(id) AS ids, array_agg(ai_summarize(body)) FROM notes GROUP BY 1) g WHERE (SELECT max(id) FROM notes) = ANY (ids) ORDER BY 1 LIMIT 1"))
+        .hasSize(1);
+    assertThat(calls()).isLessThanOrEqualTo(LIMIT_BOUND);
+  }
+
+  @Test
   @KnownBug("Z3582")
   void aLimitOverManyGroupsAsksNothingAfterItsLast() throws Exception {
     aLimitStopsCallsThroughGroupsAndSets(
