@@ -12,4 +12,6 @@ An extreme that only holds a file back, or breaks a tie, is told from a pick by 
 - the oldest day, with each day's `max(filename)`, or with `HAVING max(ts) - min(ts) > ...`;
 - `ORDER BY abs(...)`, a comparison with an average, and each key's first two versions. 0.4.0 ran these rightly.
 
+The fix of Z3500 likewise refuses `GROUP BY` an unstored answer with `HAVING max(day) < 3`, even if every day passes.
+
 Undoing the fixes was rejected, since the guess that they replace lost files.
