@@ -17,7 +17,7 @@ Test: `FrozenOwnersTest.noWindowIsOverAfterAnyFreeze`, `FrozenOwnersTest.noWindo
 **What stays open, and why no system can do better.** A suspended virtual machine's timers may stop with it, and the gateway takes no fencing token, so the write can come at any time. To all other nodes, that machine and one that has lost power look the same, for ever.
 So a system either gives up quota for good with each lost machine, or can be over. The reserve of ten minutes remains for such machines. It is also all that covers a container's process 1, which the kernel does not kill: the Kubernetes file avoids that, and such a worker logs a warning.
 
-A tester (a model) found that the limits held on real processes, at 1 to 1,500 requests a second. Only `WriteFuseTest` has seen the timer fire.
+A tester (a model) found that the limits held on real processes, at 1 to 1,500 requests a second. Only `WriteFuseTest` has seen the timer fire, and no test would notice if `HttpTransmitter` stopped using it.
 
 **Tried.** With a write's permits kept for every lost owner for ever, three lost machines left 16.9 of 20 a second, and the first would stop a limit of 1 for good.
 The timer was once rejected in the belief that it must kill any worker that pauses for 5 s. Corking the socket until a second check would kill nobody, but the kernel sends full segments at once, so it was not built.

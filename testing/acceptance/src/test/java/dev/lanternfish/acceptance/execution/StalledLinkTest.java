@@ -18,6 +18,7 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -140,7 +141,9 @@ class StalledLinkTest {
       await("a reason")
           .atMost(Duration.ofSeconds(35))
           .until(() -> sql.number("SELECT count(waiting_for) FROM system.jobs") == 1);
+      Instant deadline = Instant.now().plusSeconds(150);
       for (long sent; (sent = model.client().stats().arrivals) < 2000; ) {
+        assertThat(Instant.now()).as("the time of the last call").isBefore(deadline);
         long before = sent;
         await("another call, or a reason why there is none")
             .atMost(Duration.ofSeconds(20))
@@ -150,7 +153,7 @@ class StalledLinkTest {
                         || sql.number("SELECT count(waiting_for) FROM system.jobs") == 1);
       }
       await("the commit")
-          .atMost(Duration.ofSeconds(150))
+          .atMost(Duration.between(Instant.now(), deadline))
           .until(
               () -> sql.number("SELECT count(*) FROM system.jobs WHERE state = 'committed'") == 1);
       assertThat(sql.number("SELECT count(DISTINCT body) FROM j")).isEqualTo(2000);
