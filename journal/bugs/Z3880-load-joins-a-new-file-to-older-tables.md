@@ -1,7 +1,7 @@
-# Z3880. A load joins a file that has just arrived to older tables, and loses its rows
+# Z3880. A load joins a file that has just arrived to older tables, and loses its rows (also Z4141, Z4142, Z4143)
 Status: fixed
 Found by: a developer (a model), with a new rule of the fault check
-Test: `LaterLoadsTest.aFileThatArrivesAsALoadBeginsMeetsNoOlderTable`
+Test: `LaterLoadsTest.aFileThatArrivesAsALoadBeginsMeetsNoOlderTable`, `LaterLoadsTest.aLoadOnAFixedSnapshotFailsIfASourceHasChanged`
 
 A client committed a row to a table, and then delivered a file that an `only_new` load joins to that row. In the first run of `bench faults` with that rule, files were recorded as loaded whose rows never arrived. The test loses 1 to 6 of 40 files with no fault.
 
@@ -11,6 +11,12 @@ A client committed a row to a table, and then delivered a file that an `only_new
 
 Leaving out files whose time is after the snapshot's would need two machines' clocks to agree, and a renamed file keeps its time. Failing with 40001 if a table changed during the listing would starve a load beside a busy table.
 
-Under `REPEATABLE READ`, only a transaction's first statement can move. A later one reads the tables as its user has fixed them, and the files as they are.
+An independent tester (a model) then lost no row of 1,053 files in 18 forms, and found [Z4140](Z4140-load-job-pins-another-version.md) and three gaps:
 
-**Cost.** A load that finds files reads the catalog once more, and is bound twice. The test was seen to fail first in all four forms.
+| | Gap | Mend |
+|---|---|---|
+| Z4141 | The first statement under `REPEATABLE READ` kept its first look at a lake's table | Those snapshots are let go too. No test of ours covers it |
+| Z4142 | A later statement cannot move, even after a mere `SAVEPOINT`. We had only documented that | It fails with 40001 if a table that it reads, other than its target, has changed. With a catalog's table it fails with 0A000, since PostgreSQL's changes cannot be seen |
+| Z4143 | `now()` stayed older than the listing, so `valid_from <= now()` dropped rows | A statement outside a transaction block reads the clock again. Inside one, `now()` is the time of `BEGIN`, as SQL defines it |
+
+**Cost.** A load that finds files reads the catalog once more, and is bound twice. Z4142's errors also stop loads that would have lost nothing. The first test was seen to fail first in all four forms, and the mends' tests were written with them.

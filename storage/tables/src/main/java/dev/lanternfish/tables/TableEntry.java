@@ -94,7 +94,7 @@ public record TableEntry(
         + URLEncoder.encode(name.name(), UTF_8);
   }
 
-  static Optional<TableEntry> find(CatalogSnapshot catalog, TableName name) {
+  public static Optional<TableEntry> find(CatalogSnapshot catalog, TableName name) {
     return catalog.get(key(name), TableEntry.class);
   }
 

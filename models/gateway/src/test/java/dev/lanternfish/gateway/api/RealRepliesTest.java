@@ -421,6 +421,16 @@ class RealRepliesTest extends ProviderFixture {
         .containsExactly("Polite");
   }
 
+  @ParameterizedTest
+  @KnownBug("Z3202")
+  @ValueSource(strings = {"so be it</think>", "my own chain</think>", "so it is 4 </think>\n"})
+  void soIsOneWithNoStopBeforeAnAnswerThatQuotesThem(String thought) {
+    List<byte[]> row = texts("log: <think>a</think> b");
+    for (String text : List.of("A tag.", "The </think> tag shows.")) {
+      assertThat(values(summarize, answer(summarize, row, thought + text))).containsExactly(text);
+    }
+  }
+
   private Prompt instructed(String instruction) {
     Question plain = ModelFunction.COMPLETE.question(List.of());
     return prompt(new Question(plain.function(), instruction, plain.shape(), plain.size(), false));

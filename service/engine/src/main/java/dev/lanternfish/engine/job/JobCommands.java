@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Principal;
-import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -98,8 +97,7 @@ public final class JobCommands {
           SqlState.CONFIGURATION_LIMIT_EXCEEDED,
           "at most " + Jobs.MAX_RUNNING + " jobs can run at once");
     }
-    // The open transaction protects the snapshot until the job's pin does.
-    try (var trial = scope.services().begin()) {
+    try (var trial = new JobTrial(scope.services())) {
       JobDefinition definition = start(name, wanted, scope.user(), trial);
       var job =
           JobEntry.submitted(name, scope.user(), self(), Instant.now()).dueIn(wanted.deadline());
@@ -107,7 +105,7 @@ public final class JobCommands {
           name,
           catalog -> {
             if (!isSubmitted(catalog, name, wanted)) {
-              definition.submit(catalog, job, trial);
+              definition.submit(catalog, job, trial.transaction());
             }
           });
       jobs.announce(job);
@@ -116,10 +114,9 @@ public final class JobCommands {
   }
 
   /** Gives a job its snapshot, and checks it there. */
-  private JobDefinition start(
-      String name, JobDefinition wanted, String user, SqlTransaction trial) {
-    JobDefinition definition = wanted.startingOn(trial, InstantSource.system());
-    ResolvedNames meanings = definition.check(scope, name, user, trial);
+  private JobDefinition start(String name, JobDefinition wanted, String user, JobTrial trial) {
+    JobDefinition definition = wanted.startingOn(trial.transaction(), InstantSource.system());
+    ResolvedNames meanings = definition.check(scope, name, user, trial.transaction());
     if (meanings.createBareTemporary()
         && !(definition.statement() instanceof DataStatement.CreateTableAs create
             && create.temporary())) {
@@ -135,7 +132,7 @@ public final class JobCommands {
                 JobEntry.submitted(name, user, self(), Instant.now()),
                 trial,
                 InstantSource.system());
-    JobBookmark.store(name, checked, trial);
+    JobBookmark.store(name, checked, trial.transaction());
     return checked;
   }
 
@@ -272,12 +269,13 @@ public final class JobCommands {
     boolean started = stored.hasSnapshot();
     // It may have committed, and must be let find out even if it could not run again.
     boolean inDoubt = new CatalogView(store.cached()).contains(OpenCommit.KEYSPACE, name);
-    try (var trial = started ? JobSnapshots.begin(services, wanted) : services.begin()) {
+    try (var trial =
+        new JobTrial(services, started ? JobSnapshots.begin(services, wanted) : services.begin())) {
       JobDefinition definition =
           inDoubt
               ? wanted
               : started
-                  ? wanted.with(wanted.check(scope, name, job.user(), trial))
+                  ? wanted.with(wanted.check(scope, name, job.user(), trial.transaction()))
                   : start(name, wanted, job.user(), trial);
       commit(
           name,
@@ -294,7 +292,7 @@ public final class JobCommands {
                 now.resumedOn(self()).with(Deadline.after(Instant.now(), definition.deadline())));
             catalog.put(JobDefinition.KEYSPACE, name, definition);
             if (!started) {
-              catalog.add(trial.pin(name));
+              catalog.add(trial.transaction().pin(name));
               JobRestore.noteLateStart(catalog, name);
             }
             JobFiles.resume(catalog, now);

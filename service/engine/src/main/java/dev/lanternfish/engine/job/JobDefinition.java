@@ -143,13 +143,14 @@ public record JobDefinition(
    * their listing, and checks it there.
    */
   JobDefinition afterItsFiles(
-      Services services, JobEntry job, SqlTransaction trial, InstantSource clock) {
+      Services services, JobEntry job, JobTrial trial, InstantSource clock) {
     if (!FileSources.hasNewFiles(files)) {
       return this;
     }
-    trial.refresh(services.catalog().snapshot());
-    JobDefinition later = startingOn(trial, clock).copy(read(clock), FileSources.listings(files));
-    return later.with(later.check(services, job, trial));
+    trial.renew();
+    JobDefinition later =
+        startingOn(trial.transaction(), clock).copy(read(clock), FileSources.listings(files));
+    return later.with(later.check(services, job, trial.transaction()));
   }
 
   /** What a materialized view stores must all be of one snapshot, with the names that it has. */

@@ -5,7 +5,6 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
-import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.batch.BatchOrder;
 import dev.lanternfish.engine.query.ResolvedNames;
@@ -120,14 +119,15 @@ public final class Schedules {
   }
 
   private void start(Schedule due, InstantSource clock) {
-    try (var trial = services.begin()) {
+    try (var trial = new JobTrial(services)) {
       // Read once, since the clock may be stepped meanwhile.
       Instant now = clock.instant();
       // A run must see all that the last one committed.
-      if (!isDue(trial.catalog(), due, now) || jobs.runningJobs().size() >= Jobs.MAX_RUNNING) {
+      if (!isDue(trial.transaction().catalog(), due, now)
+          || jobs.runningJobs().size() >= Jobs.MAX_RUNNING) {
         return;
       }
-      Optional<JobEntry> last = trial.catalog().get(JobEntry.KEYSPACE, due.name());
+      Optional<JobEntry> last = trial.transaction().catalog().get(JobEntry.KEYSPACE, due.name());
       Start checked = check(due, trial, InstantSource.fixed(now));
       JobDefinition definition = checked.definition();
       Edit start =
@@ -149,10 +149,10 @@ public final class Schedules {
                       ? schedule.get().with(found)
                       : schedule.get();
               named.dueAfter(clock.instant()).put(catalog);
-              definition.submit(catalog, checked.run(), trial);
+              definition.submit(catalog, checked.run(), trial.transaction());
             }
           };
-      JobBookmark.store(due.name(), definition, trial);
+      JobBookmark.store(due.name(), definition, trial.transaction());
       services.catalog().commit(start::changeOf);
       LOG.info("Schedule {} was due at {}", due.name(), due.next());
       last.ifPresent(ended -> JobFiles.deleteSoon(services, ended));
@@ -164,17 +164,17 @@ public final class Schedules {
    * A run that cannot start is recorded as failed and has no snapshot, unless it is the store that
    * is at fault.
    */
-  private Start check(Schedule due, SqlTransaction trial, InstantSource clock) {
+  private Start check(Schedule due, JobTrial trial, InstantSource clock) {
     JobEntry run =
         JobEntry.submitted(due.name(), due.user(), services.coordinators().self(), clock.instant())
             .with(Deadline.after(due.latestTick(clock.instant()), due.template().deadline()));
     JobDefinition template = due.template();
     try {
-      JobDefinition definition = template.startingOn(trial, clock);
+      JobDefinition definition = template.startingOn(trial.transaction(), clock);
       return new Start(
           run,
           definition
-              .with(definition.check(services, run, trial))
+              .with(definition.check(services, run, trial.transaction()))
               .afterItsFiles(services, run, trial, clock));
     } catch (RuntimeException | StackOverflowError e) {
       SqlException error = SqlException.from(e);

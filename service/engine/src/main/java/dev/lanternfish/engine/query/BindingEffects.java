@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
@@ -15,6 +16,9 @@ import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.tables.ConflictException;
+import dev.lanternfish.tables.TableEntry;
 import dev.lanternfish.tables.TableName;
 import java.util.Collections;
 import java.util.HashSet;
@@ -35,6 +39,7 @@ final class BindingEffects {
   private final Set<TableName> read = new HashSet<>();
   private final Set<TableName> insertedInto = new HashSet<>();
   private List<Set<Integer>> lookUpKeys = List.of();
+  private boolean readsCatalog;
   private boolean hasActions;
   private boolean acting;
   private @Nullable String foreignSight;
@@ -66,11 +71,29 @@ final class BindingEffects {
   }
 
   void use(RelationEntry relation, Privilege privilege) {
+    readsCatalog |=
+        relation.body() instanceof RelationEntry.Outside && privilege == Privilege.SELECT;
     if (relation.body() instanceof RelationEntry.Stored) {
       if (privilege == Privilege.SELECT) {
         read.add(relation.tableName());
       } else if (privilege == Privilege.INSERT) {
         insertedInto.add(relation.tableName());
+      }
+    }
+  }
+
+  /** For a load whose snapshot is fixed: its files may have rows that need newer tables. */
+  void requireUnchangedSources(SqlTransaction work, CatalogSnapshot newest) {
+    if (readsCatalog) {
+      throw SqlException.unsupported(
+          "only_new beside a catalog's table after the first statement of a REPEATABLE READ transaction");
+    }
+    CatalogSnapshot own = work.tableCatalog().committed();
+    for (TableName table : Sets.difference(read, insertedInto)) {
+      if (!TableEntry.find(own, table).equals(TableEntry.find(newest, table))) {
+        throw new ConflictException(
+            "table \"%s\" has changed since this transaction's snapshot, and the new files may need that change: load them in the first statement, or under READ COMMITTED"
+                .formatted(table.name()));
       }
     }
   }

@@ -127,7 +127,12 @@ public interface Caller extends Submitter {
 
   void notice(Notice notice);
 
-  /** Moves to the newest snapshot, at most once in a statement. False if it must keep its own. */
+  /** Whether an earlier statement has fixed its snapshot, under REPEATABLE READ. */
+  default boolean hasFixedSnapshot() {
+    return false;
+  }
+
+  /** Moves to the newest snapshot, unless it is fixed. False for a job, or a second time. */
   default boolean renewSnapshot() {
     return false;
   }

@@ -67,6 +67,10 @@ public final class Queries {
       bound = bind.get();
     }
     effects.noteReads(scope.transaction());
+    if (scope.caller().hasFixedSnapshot()
+        && FileSources.hasNewFiles(scope.caller().pinnedFiles())) {
+      effects.requireUnchangedSources(scope.transaction(), scope.services().catalog().snapshot());
+    }
     return bound;
   }
 

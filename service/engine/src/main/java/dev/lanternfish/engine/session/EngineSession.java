@@ -378,7 +378,12 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public boolean renewSnapshot() {
-    return transaction.snapshot().renew();
+    return transaction.renewSnapshot();
+  }
+
+  @Override
+  public boolean hasFixedSnapshot() {
+    return transaction.snapshot().isFixed();
   }
 
   @Override

@@ -175,6 +175,13 @@ final class TransactionBlock {
     return requireNonNull(started);
   }
 
+  /** See {@link Caller#renewSnapshot}. A statement on its own gets a new {@code now()} too. */
+  boolean renewSnapshot() {
+    boolean renewed = snapshot.renew();
+    restarted |= renewed && status == Status.IDLE && !snapshot.isUsed();
+    return renewed;
+  }
+
   /** See {@link Caller#releaseSnapshot}. */
   void releaseSnapshot() {
     if (status == Status.IDLE) {

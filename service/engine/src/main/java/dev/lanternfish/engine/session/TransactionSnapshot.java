@@ -103,13 +103,25 @@ final class TransactionSnapshot {
   /** See {@link Caller#renewSnapshot}. */
   boolean renew() {
     SqlTransaction current = work();
-    if (renewed || (used && keepsSnapshot())) {
+    if (renewed) {
       return false;
     }
     renewed = true;
-    current.refresh(session.newestCatalog());
-    newest = null;
+    if (!isFixed()) {
+      current.refresh(session.newestCatalog());
+      newest = null;
+      outside.release();
+    }
     return true;
+  }
+
+  boolean isUsed() {
+    return used;
+  }
+
+  /** See {@link Caller#hasFixedSnapshot}. */
+  boolean isFixed() {
+    return used && keepsSnapshot();
   }
 
   /** See {@link Caller#keptSnapshots}. */

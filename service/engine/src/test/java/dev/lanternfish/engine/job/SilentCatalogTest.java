@@ -221,7 +221,7 @@ class SilentCatalogTest {
       try {
         // On a slow machine, a try may time out before it reaches its write.
         while (catalogAnswers.getNumberOfDependents() == 0) {
-          assertThat(session.run(statement, 1)).succeedsWithin(Duration.ofSeconds(20));
+          assertTimesOut(session, statement);
         }
       } finally {
         catalogAnswers.complete(null);

@@ -19,6 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.SplittableRandom;
+import java.util.concurrent.Callable;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -519,7 +522,7 @@ class LaterLoadsTest {
         "SUBMIT JOB early AS %s; WAIT FOR JOB early; DROP JOB early"
       })
   void aFileThatArrivesAsALoadBeginsMeetsNoOlderTable(String how) throws Exception {
-    sql.run("CREATE TABLE bound (id bigint)");
+    sql.run("CREATE TABLE bound (id bigint, since timestamptz)");
     // Binding these first widens the gap between the snapshot and the listing.
     for (int file = 0; file < 100; file++) {
       arrive("other/" + file, "{'id': -1}");
@@ -527,15 +530,18 @@ class LaterLoadsTest {
     arrive("new/0", "{'id': 0}");
     String load =
         how.formatted(
-            "WITH other AS (SELECT id FROM read_json(%s)) INSERT INTO t SELECT id FROM %s JOIN bound USING (id) EXCEPT SELECT id FROM other"
-                .formatted(Sql.literal(drop.resolve("other")), call("json", "new", "")));
+            "WITH other AS (SELECT id FROM read_json(%s)) INSERT INTO t SELECT id FROM %s JOIN bound USING (id) WHERE %s EXCEPT SELECT id FROM other"
+                .formatted(
+                    Sql.literal(drop.resolve("other")),
+                    call("json", "new", ""),
+                    how.startsWith("BEGIN") ? "true" : "since <= now()"));
     int files = 40;
     var producer =
         new FutureTask<>(
             () -> {
               try (Sql other = cluster.connect()) {
                 for (int id = 1; id <= files; id++) {
-                  other.run("INSERT INTO bound VALUES (" + id + ")");
+                  other.run("INSERT INTO bound VALUES (" + id + ", now())");
                   arrive("draft", "{'id': " + id + "}");
                   Files.move(drop.resolve("draft"), drop.resolve("new/" + id));
                 }
@@ -552,6 +558,52 @@ class LaterLoadsTest {
 
     assertThat(producer.get()).isTrue();
     assertThat(stored("id").split(" ")).hasSize(files).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SAVEPOINT a", "SELECT FROM bound"})
+  void aLoadOnAFixedSnapshotFailsIfASourceHasChanged(String first) throws Exception {
+    sql.run("CREATE TABLE bound (id bigint)");
+    String load = load("id", "json", "") + " JOIN bound USING (id)";
+    try (Sql other = cluster.connect()) {
+      sql.run("BEGIN ISOLATION LEVEL REPEATABLE READ; " + first);
+      other.run("INSERT INTO bound VALUES (1)");
+      arrive("1", "{'id': 1}");
+      assertThatThrownBy(() -> sql.run(load)).hasFieldOrPropertyWithValue("SQLState", "40001");
+
+      sql.run("ROLLBACK");
+      sql.run("BEGIN ISOLATION LEVEL REPEATABLE READ; " + first);
+      other.run("INSERT INTO t VALUES (2)");
+      sql.run(load + "; COMMIT");
+    }
+    assertThat(stored("id")).isEqualTo("1 2");
+  }
+
+  @Test
+  void jobsThatBeginToLoadBesideCommitsAndEachOtherFindTheirTables() throws Exception {
+    for (int id = 1; id <= 50; id++) {
+      arrive("" + id, "{'id': " + id + "}");
+    }
+    List<Callable<Long>> loads = new ArrayList<>();
+    for (int i = 0; i < 24; i++) {
+      String name = "beside_" + i;
+      loads.add(
+          () -> {
+            try (Sql own = cluster.connect()) {
+              own.run("CREATE TABLE " + name + " (id bigint)");
+              own.run(
+                  "SUBMIT JOB %s AS INSERT INTO %<s SELECT id FROM %s"
+                      .formatted(name, call("json", "", "")));
+              own.run("WAIT FOR JOB " + name);
+              return (long) own.number("SELECT count(*) FROM " + name);
+            }
+          });
+    }
+    try (var clients = Executors.newFixedThreadPool(8)) {
+      for (Future<Long> rows : clients.invokeAll(loads)) {
+        assertThat(rows.get()).isEqualTo(50);
+      }
+    }
   }
 
   @Test

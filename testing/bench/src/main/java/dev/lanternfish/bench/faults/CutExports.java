@@ -22,7 +22,7 @@ final class CutExports {
 
   private CutExports() {}
 
-  /** Prints the result, and returns whether no file was lost. */
+  /** Prints the result, and returns whether no file was lost, and most exports succeeded. */
   static boolean check(NodeConfig.Store place, int cuts) throws IOException {
     String folder = place.location() + "-exports";
     URI endpoint = requireNonNull(place.s3Endpoint());
@@ -44,7 +44,7 @@ final class CutExports {
       }
     }
     System.out.printf("%d cut exports: %d unconfirmed, %d files lost%n", cuts, unconfirmed, lost);
-    return lost == 0;
+    return lost == 0 && 2 * unconfirmed <= cuts;
   }
 
   private static ObjectStore open(String location, URI endpoint) {
