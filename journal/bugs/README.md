@@ -101,7 +101,23 @@ Six testers then tried the next fixes. Every group had regressions.
 At 8497e04b, the 49 scripts of lost data and wrong answers held 361 checks. Z2601's stopped early, and Z2106's showed a regression from Z3147's fix, after whose mend it passes.
 `bench cut-writes` lost and doubled none of 1,461 rows through 50 kills and 656 other cuts.
 
-No tester has tried Z3403 to Z3406, or the mends from Z3680 on.
+Three further testers took the whole of fad1d405. [The finders' scripts](../bug-scripts-on-0.5.0.md) ran there too.
+
+| Part | Finds | What held |
+|---|---|---|
+| The core | Z3800 to Z3805 | About 9,000 generated queries with a LIMIT gave PostgreSQL's rows. All 38 unfinished jobs of 0.4.0 committed, and 35 paid nothing again. Packs, erasure through a cut, 2,800 partitions, hidden rows and proxies in views |
+| Clients and connectors | Z3820 to Z3827 | Racing loads and exports through 19 kills, expiring keys, PostgreSQL's TLS, paged lists of batches, large JSON, and the console's API on two coordinators |
+| The operator's tools, and [the record](../promise-check-on-0.5.0.md) | Z3840 to Z3843, Z3881 | Restores, also beside `VACUUM` and with outside catalogs, swapped stores, killed upgrades, and certificates |
+
+Five testers then tried the fixes. Again, every group had regressions.
+
+| Fixes | Finds | Not tried |
+|---|---|---|
+| Z3188, Z3540, Z3547, Z3525, Z2712, Z3140 | Z4100 to Z4103 | That Z2712 erases the files; real functions of 0.2.0 |
+| Z2022, K27, P7, Z2030, and exports | Z4120 to Z4123 | The firing of K27's timer; 15,000 requests a second |
+| `only_new` | Z4140 to Z4145 | Z3186, Z3825, and the triggers of Z3500, Z3502 and Z3704 |
+| The planner | Z4160 to Z4162 | Z3566, Z3503, and Z3805 under faults |
+W5ROW
 
 Leads that nobody has followed:
 
@@ -110,8 +126,11 @@ Leads that nobody has followed:
 - `verify` beside `VACUUM ... RETAIN` twice reported missing files of tables, and it ignores a damaged `backup/source.json`.
 - A running leader on S3 may write its ledgers into a store that was swapped in under it.
 - The commits that prepare a materialized view or a staged model still ignore a cancel while the store is silent (by reading).
-- An administrator can `COPY TO` a path inside the store.
-- A Parquet file of DuckDB's version 2, with wide 32-bit integers, is called damaged.
+- On MinIO, `s3://bucket//key` once loaded a file that `only_new` had loaded as `s3://bucket/key`.
+- A Parquet file with no columns stops its feed with XX001, and one key with a control character fails a whole listing.
+- Revoking a lake's keys every 1.5 s failed two reads. A missing `sslrootcert` is not named.
+- After an insert, a view's proxy labelled every new text, while its notice said that 45% go to the model.
+- 27 of 375 generated statements over endless lists gave other rows than PostgreSQL. Those that were read leave the order open.
 - A job whose borrowed batches expire buys the rest live.
 - Under uneven reasoning, one data set passed its budget by 21 to 34%, against 1 to 11% in 0.4.0. A gateway that counts refused requests gave 798 answers, against 1,235.
 

@@ -1,7 +1,7 @@
 # Z2458. After a change of model, a job still sends the old one's batches
-Status: fixed
+Status: open
 Found by: an independent tester (a model), on stored answers, pools and deadlines
-Test: `DeadlinesTest.aNewRunSendsNoBatchesOfTheModelsFormerName`
+Test: for the fixed part, `DeadlinesTest.aNewRunSendsNoBatchesOfTheModelsFormerName`
 
 About 2,480 lines were uploaded for a name that the run no longer used. A run now first withdraws its job's batches whose model no longer shares answers with its own. A changed price or `pack_rows`, or another default model, withdraws nothing.
 

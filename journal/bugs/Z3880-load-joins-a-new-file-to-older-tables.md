@@ -19,4 +19,4 @@ An independent tester (a model) then lost no row of 1,053 files in 18 forms, and
 | Z4142 | A later statement cannot move, even after a mere `SAVEPOINT`. We had only documented that | It fails with 40001 if a table that it reads, other than its target, has changed. With a catalog's table it fails with 0A000, since PostgreSQL's changes cannot be seen |
 | Z4143 | `now()` stayed older than the listing, so `valid_from <= now()` dropped rows | A statement outside a transaction block reads the clock again. Inside one, `now()` is the time of `BEGIN`, as SQL defines it |
 
-**Cost.** A load that finds files reads the catalog once more, and is bound twice. Z4142's errors also stop loads that would have lost nothing. The first test was seen to fail first in all four forms, and the mends' tests were written with them.
+**Cost.** A load that finds files reads the catalog once more, and is bound twice. Z4142's errors also stop loads that would have lost nothing. The first test was seen to fail first in all four forms, as were the tests of Z4142 and Z4143.

@@ -5,4 +5,4 @@ Test: `LaterLoadsTest.jobsThatBeginToLoadBesideCommitsAndEachOtherFindTheirTable
 
 If a commit landed during `SUBMIT`, the job moved to that version. But a transaction pins and bookmarks the version on which it began, so the job read another job's partial bookmark of the new one, and `RESUME` failed too.
 
-The second check now has a new transaction (`JobTrial`). It costs nothing more, and no release had the bug.
+The second check now has a new transaction (`JobTrial`). It costs nothing more, and no release had the bug. The test was seen to fail without the fix.
