@@ -119,7 +119,7 @@ class RecallJoinTest {
     assertThat(sql.rows(columns + " JOIN issues i ON " + MATCH))
         .isSubsetOf(sql.rows(columns))
         .hasSizeGreaterThanOrEqualTo(truth("id % 50 > 0").size());
-    assertThat(inputs()).isLessThan(PAIRS);
+    assertThat(inputs()).isLessThan(PAIRS / 4);
   }
 
   @ParameterizedTest
