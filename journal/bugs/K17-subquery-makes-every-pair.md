@@ -1,7 +1,7 @@
 # K17. A subquery with no equality makes every pair
-Status: fixed
+Status: open
 Found by: an independent tester (a model), while reproducing what the journal and the manual admitted
-Test: `CornersTest.aSubqueryWithNoEqualityStopsAtItsLimit`, `CornersTest.aSubqueryWithNoEqualityStopsAtAnyCount`, `CornersTest.aSubqueryWithNoEqualityStopsAtItsFirstMatch`
+Test: `AllPairsTest.anOuterLimitSparesASortedSubqueryTheOtherRows`; the fixed part: `CornersTest.aSubqueryWithNoEqualityStopsAtItsLimit`, `CornersTest.aSubqueryWithNoEqualityStopsAtAnyCount`, `CornersTest.aSubqueryWithNoEqualityStopsAtItsFirstMatch`
 
 **How it showed.** On 200,000 rows, an `EXISTS` with only `<>` conditions passed 15 s, where PostgreSQL takes under one. So did a correlated `LIMIT
 1`.
@@ -15,3 +15,5 @@ The numbering stays, so a join that gives more, as one that spills does, is stil
 With an `ORDER BY`, or a condition that few pairs pass, every pair is tried, as in PostgreSQL without an index. What is left is [Z3568](Z3568-limit-over-a-join-makes-every-pair.md).
 
 The first test's 3 s became 10 s for busy machines. It now also requires that no step of the plan gives over a million rows. The join gives 400,008, of 20 billion pairs.
+
+**Open.** The tester's third query is still cancelled after 15 s. It has a sorted subquery under an outer `LIMIT 10`. The subquery runs for all 200,000 outer rows, though the first few would do.

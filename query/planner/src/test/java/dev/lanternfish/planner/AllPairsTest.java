@@ -80,6 +80,12 @@ class AllPairsTest {
         .doesNotContain("For each row");
   }
 
+  @Test
+  @KnownBug("K17")
+  void anOuterLimitSparesASortedSubqueryTheOtherRows() {
+    assertMakesNoPairs("SELECT id FROM tickets, LATERAL (SELECT FROM customers WHERE customer_id < customer ORDER BY customer_id DESC LIMIT 1) c LIMIT 10");
+  }
+
   private void assertMakesNoPairs(String sql) {
     assertThat(
             SharedQueries.nodes(

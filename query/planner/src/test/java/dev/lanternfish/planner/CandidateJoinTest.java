@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Which joins on an answer have their pairs listed as candidates. */
+/** Which joins have their pairs listed as candidates. */
 class CandidateJoinTest {
   private static final String LABELS = "(SELECT * FROM teams LIMIT 26) l";
   private static final String TICKETS = "(SELECT * FROM tickets LIMIT 10000) t";
@@ -36,6 +36,14 @@ class CandidateJoinTest {
   void oneThatHasAPlainKeyTooIsTried() {
     assertThat(triesPairs(COUNTS.formatted(LABELS + " LEFT JOIN " + TICKETS, "AND team = team_id")))
         .isTrue();
+  }
+
+  @Test
+  void noPairIsAskedAboutBeforeALookedUpKeyIsTested() {
+    String partner =
+        "SELECT team_id FROM %s WHERE team_id = (SELECT team_id FROM teams WHERE topic = status) AND ai_filter(body || topic, 'Is it?') ORDER BY 1 LIMIT 1".formatted(LABELS);
+
+    assertThat(triesPairs("SELECT id, (%s) FROM %s ORDER BY 2, 1 LIMIT 10".formatted(partner, TICKETS))).isFalse();
   }
 
   private static boolean triesPairs(String sql) {

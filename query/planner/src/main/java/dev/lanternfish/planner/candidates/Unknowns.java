@@ -8,6 +8,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Terms;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -104,6 +105,20 @@ final class Unknowns {
       }
     }
     return Terms.inline(term, values).filter(this::isPlain);
+  }
+
+  /** Whether a term takes a lookup in other rows, and yet no answer. */
+  boolean onlyLooksUp(Term term) {
+    Set<Variable> used = reach(List.of(term));
+    List<Term> parts = new ArrayList<>(List.of(term));
+    for (Variable variable : used) {
+      if (terms.get(variable) instanceof Term value) {
+        parts.add(value);
+      } else if (lookups.get(variable) instanceof Lookup lookup) {
+        parts.addAll(lookup.terms());
+      }
+    }
+    return used.stream().anyMatch(lookups::containsKey) && parts.stream().noneMatch(Terms::hasCalls);
   }
 
   /** The variables that these terms use, directly or through unknowns. */
