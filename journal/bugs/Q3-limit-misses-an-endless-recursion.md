@@ -19,3 +19,5 @@ A computed count ends a list too, and a window's first chunks are small. The `UN
 
 **Open.** A recursion with a condition or a join, which may well end, still runs for all outer rows at once. If it has no end, it hangs under a computed count, under a LIMIT above 1 with `UNION`, `DISTINCT` or a window, with a branch that never passes,
 and if it uses no outer value itself. So does any such subquery with a model call, or with a series whose far end is computed.
+
+An independent tester (a model) found that a correlated `LIMIT` or `EXISTS` over an endless list ends only in a statement, and not in a job or a materialized view (Z4162). Another found that steps such as `1 + i` or `+ interval` are not known as endless. Neither has a test of its own.

@@ -117,7 +117,10 @@ Five testers then tried the fixes. Again, every group had regressions.
 | Z2022, K27, P7, Z2030, and exports | Z4120 to Z4123 | The firing of K27's timer; 15,000 requests a second |
 | `only_new` | Z4140 to Z4145 | Z3186, Z3825, and the triggers of Z3500, Z3502 and Z3704 |
 | The planner | Z4160 to Z4162 | Z3566, Z3503, and Z3805 under faults |
-W5ROW
+| The mends of those, Z3881, Z3843 and Z3548 | Z4180 to Z4183 | The token limit under load after Z4120 |
+
+No tester has tried Z3404 to Z3406, Z3600, Z3601, Z3603, Z1151, Z2037, Z3197, Z3826, Z3580, Z3801, Z4100 to Z4102, Z4161, Z4180, Z4182 or Z4183.
+Nobody has resumed a job of 0.4.0 on the plans that Z3566, Z3580 and Z3805 changed.
 
 Leads that nobody has followed:
 

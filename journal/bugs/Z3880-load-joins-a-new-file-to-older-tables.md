@@ -1,4 +1,4 @@
-# Z3880. A load joins a file that has just arrived to older tables, and loses its rows (also Z4141, Z4142, Z4143)
+# Z3880. A load joins a file that has just arrived to older tables, and loses its rows (also Z4141, Z4142, Z4143, Z4183)
 Status: fixed
 Found by: a developer (a model), with a new rule of the fault check
 Test: `LaterLoadsTest.aFileThatArrivesAsALoadBeginsMeetsNoOlderTable`, `LaterLoadsTest.aLoadOnAFixedSnapshotFailsIfASourceHasChanged`
@@ -16,7 +16,9 @@ An independent tester (a model) then lost no row of 1,053 files in 18 forms, and
 | | Gap | Mend |
 |---|---|---|
 | Z4141 | The first statement under `REPEATABLE READ` kept its first look at a lake's table | Those snapshots are let go too. No test of ours covers it |
-| Z4142 | A later statement cannot move, even after a mere `SAVEPOINT`. We had only documented that | It fails with 40001 if a table that it reads, other than its target, has changed. With a catalog's table it fails with 0A000, since PostgreSQL's changes cannot be seen |
+| Z4142 | A later statement cannot move, even after a mere `SAVEPOINT`. We had only documented that | It fails with 40001 if a table that it reads has changed. With a catalog's table it fails with 0A000, since PostgreSQL's changes cannot be seen |
 | Z4143 | `now()` stayed older than the listing, so `valid_from <= now()` dropped rows | A statement outside a transaction block reads the clock again. Inside one, `now()` is the time of `BEGIN`, as SQL defines it |
+
+Another tester saw those mends hold in 27 cases. It found that a load which joins its own changed target, and writes no row, still used up its file (Z4183). A target that the load reads is no longer exempt.
 
 **Cost.** A load that finds files reads the catalog once more, and is bound twice. Z4142's errors also stop loads that would have lost nothing. The first test was seen to fail first in all four forms, as were the tests of Z4142 and Z4143.

@@ -83,7 +83,8 @@ class AllPairsTest {
   @Test
   @KnownBug("K17")
   void anOuterLimitSparesASortedSubqueryTheOtherRows() {
-    assertMakesNoPairs("SELECT id FROM tickets, LATERAL (SELECT FROM customers WHERE customer_id < customer ORDER BY customer_id DESC LIMIT 1) c LIMIT 10");
+    assertMakesNoPairs(
+        "SELECT id FROM tickets, LATERAL (SELECT FROM customers WHERE customer_id < customer ORDER BY customer_id DESC LIMIT 1) c LIMIT 10");
   }
 
   private void assertMakesNoPairs(String sql) {

@@ -41,9 +41,13 @@ class CandidateJoinTest {
   @Test
   void noPairIsAskedAboutBeforeALookedUpKeyIsTested() {
     String partner =
-        "SELECT team_id FROM %s WHERE team_id = (SELECT team_id FROM teams WHERE topic = status) AND ai_filter(body || topic, 'Is it?') ORDER BY 1 LIMIT 1".formatted(LABELS);
+        "SELECT team_id FROM %s WHERE team_id = (SELECT team_id FROM teams WHERE topic = status) AND ai_filter(body || topic, 'Is it?') ORDER BY 1 LIMIT 1"
+            .formatted(LABELS);
 
-    assertThat(triesPairs("SELECT id, (%s) FROM %s ORDER BY 2, 1 LIMIT 10".formatted(partner, TICKETS))).isFalse();
+    assertThat(
+            triesPairs(
+                "SELECT id, (%s) FROM %s ORDER BY 2, 1 LIMIT 10".formatted(partner, TICKETS)))
+        .isFalse();
   }
 
   private static boolean triesPairs(String sql) {

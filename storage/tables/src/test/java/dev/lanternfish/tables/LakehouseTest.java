@@ -9,8 +9,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.Resources;
 import com.sun.net.httpserver.HttpServer;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.DirectoryStore;
@@ -31,6 +33,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LakehouseTest {
   private static final List<TableColumn> COLUMNS =
@@ -194,6 +198,32 @@ class LakehouseTest {
             warehouse.read(
                 Warehouse.scanAll(warehouse.files("csv", directory.resolve("long.csv.zst")), null)))
         .hasSize(100_000);
+  }
+
+  private Path zstdFollowedBy(String tail) throws Exception {
+    Python.run(
+        directory,
+        "import pathlib, zstandard\npathlib.Path('t.csv.zst').write_bytes(zstandard.compress(b'id\\n1\\n') + bytes.fromhex('%s'))"
+            .formatted(tail));
+    return directory.resolve("t.csv.zst");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"28", "28b5", "28b52f", "28b52ffd"})
+  void zstdThatIsCutInTheMarkOfALaterFrameFails(String tail) throws Exception {
+    Path file = zstdFollowedBy(tail);
+
+    assertThatThrownBy(() -> warehouse.read(Warehouse.scanAll(warehouse.files("csv", file), null)))
+        .isInstanceOf(SqlException.class)
+        .hasMessageContaining("t.csv.zst");
+  }
+
+  @Test
+  @KnownBug("Z4181")
+  void aSkippableFrameOfZstdIsSkipped() throws Exception {
+    Path file = zstdFollowedBy("502a4d180400000001020304");
+
+    assertThat(warehouse.read(Warehouse.scanAll(warehouse.files("csv", file), null))).hasSize(1);
   }
 
   @Test

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class KeyFile {
   private static final long RETRY_NANOS = Duration.ofMinutes(1).toNanos();
+  private static final long EARLY_RETRY_NANOS = Duration.ofSeconds(10).toNanos();
 
   private record Use(String gateway, long placedAtMillis, String path) {}
 
@@ -23,6 +24,7 @@ final class KeyFile {
   private @Nullable String accepted;
   private @Nullable String refused;
   private long refusedAt;
+  private long retriedAt = System.nanoTime() - EARLY_RETRY_NANOS;
 
   private KeyFile() {}
 
@@ -65,7 +67,11 @@ final class KeyFile {
     } else if (status == 401 && key.equals(accepted)) {
       accepted = null;
     } else if (mayRefuseKey(status) && key.equals(accepted)) {
-      refused = null;
+      // Either the row is bad, or this key was revoked and the file's now works.
+      if (refused != null && System.nanoTime() - retriedAt >= EARLY_RETRY_NANOS) {
+        refused = null;
+        retriedAt = System.nanoTime();
+      }
     } else if (mayRefuseKey(status) && key.equals(newest)) {
       refused = key;
       refusedAt = System.nanoTime();

@@ -8,6 +8,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -49,6 +50,16 @@ class KeyFileTest {
     isSentAgainAfter("new", 200);
     assertThat(isSentAgainAfter("new", status)).isFalse();
     assertThat(keys.choose("new")).isEqualTo("new");
+  }
+
+  @Test
+  void refusedRowsDoNotEachBringBackARefusedKey() {
+    isSentAgainAfter("new", 401);
+    isSentAgainAfter("old", 400);
+    isSentAgainAfter("new", 401);
+    isSentAgainAfter("old", 400);
+
+    assertThat(keys.choose("new")).isEqualTo("old");
   }
 
   private boolean isSentAgainAfter(String key, int status) {

@@ -92,7 +92,11 @@ final class ListCandidates {
   private Optional<Candidates> through(Rel node, Candidates input, Term kept) {
     return switch (node) {
       // Trials would test such a condition only after the model predicates that it could spare.
-      case Rel.Filter filter when !input.areCertain() && Logic.conjuncts(input.inline(filter.condition())).stream().anyMatch(unknowns::onlyLooksUp) -> Optional.empty();
+      case Rel.Filter filter
+          when !input.areCertain()
+              && Logic.conjuncts(input.inline(filter.condition())).stream()
+                  .anyMatch(unknowns::onlyLooksUp) ->
+          Optional.empty();
       case Rel.Filter filter -> Optional.of(input.where(input.inline(filter.condition())));
       case Rel.Compute compute -> Optional.of(computed(compute.assignments(), input));
       case Rel.Aggregate aggregate -> CandidateGroups.of(aggregate, input, kept);

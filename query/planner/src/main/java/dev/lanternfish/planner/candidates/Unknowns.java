@@ -118,7 +118,8 @@ final class Unknowns {
         parts.addAll(lookup.terms());
       }
     }
-    return used.stream().anyMatch(lookups::containsKey) && parts.stream().noneMatch(Terms::hasCalls);
+    return used.stream().anyMatch(lookups::containsKey)
+        && parts.stream().noneMatch(Terms::hasCalls);
   }
 
   /** The variables that these terms use, directly or through unknowns. */

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import com.google.common.collect.Sets;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
@@ -89,7 +88,7 @@ final class BindingEffects {
           "only_new beside a catalog's table after the first statement of a REPEATABLE READ transaction");
     }
     CatalogSnapshot own = work.tableCatalog().committed();
-    for (TableName table : Sets.difference(read, insertedInto)) {
+    for (TableName table : read) {
       if (!TableEntry.find(own, table).equals(TableEntry.find(newest, table))) {
         throw new ConflictException(
             "table \"%s\" has changed since this transaction's snapshot, and the new files may need that change: load them in the first statement, or under READ COMMITTED"

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.unpack;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -48,7 +49,12 @@ final class ZstdFrames extends InputStream {
 
   private Header header(long windowIfUnknown) throws IOException {
     ByteBuffer head = peek(MOST_HEADER_BYTES);
-    if (head.getInt() != MAGIC) {
+    int magic = head.getInt();
+    if (magic != MAGIC) {
+      // The decoder takes the last one to three bytes of a file for its end.
+      if ((byte) magic == (byte) MAGIC) {
+        throw new EOFException("a frame of Zstandard is cut short");
+      }
       return new Header(Long.MAX_VALUE, windowIfUnknown, false);
     }
     int flags = head.get() & 0xFF;

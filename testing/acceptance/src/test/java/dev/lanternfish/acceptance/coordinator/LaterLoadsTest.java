@@ -580,6 +580,18 @@ class LaterLoadsTest {
   }
 
   @Test
+  void soDoesOneThatJoinsItsOwnTarget() throws Exception {
+    try (Sql other = cluster.connect()) {
+      sql.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM t");
+      other.run("INSERT INTO t VALUES (1)");
+      arrive("1", "{'id': 1}");
+
+      assertThatThrownBy(() -> sql.run(load("id", "json", "") + " JOIN t USING (id); COMMIT"))
+          .hasFieldOrPropertyWithValue("SQLState", "40001");
+    }
+  }
+
+  @Test
   void jobsThatBeginToLoadBesideCommitsAndEachOtherFindTheirTables() throws Exception {
     for (int id = 1; id <= 50; id++) {
       arrive("" + id, "{'id': " + id + "}");
