@@ -75,3 +75,12 @@ Summaries alone, on 150,000 rows of 500 bytes with answers of 50 tokens, from st
 
 A turn now weighs the share of a second's quota that it uses, in requests or in tokens, whichever is more. Weighing by tokens alone would be unfair where requests bind. The jobs' floor
 of a fifth became a weight of 1 to 4 in the same queue, which removed its counter.
+
+## What the bound costs the real night
+
+`bench tokens` ran three times on each commit, alternately, on 32 cores. The second has all the fixes up to it, and not only this one.
+
+| Commit | Seconds | Over the limit | Busiest minute, of 600 million |
+|---|---|---|---|
+| 87087111 | 237.4, 233.5, 233.6 | 1.06 to 1.08 times | 595 million |
+| 9f18b497 | 247.0, 250.7, 247.6 | 1.13 to 1.14 times | 577 million |

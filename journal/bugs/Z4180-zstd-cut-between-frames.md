@@ -5,4 +5,4 @@ Test: `LakehouseTest.zstdThatIsCutInTheMarkOfALaterFrameFails`
 
 Of two frames of 300 rows, cut one to three bytes into the second, a read gave 300 rows and no error. The decoder takes fewer than four bytes for the file's end. 0.4.0 does the same.
 
-`ZstdFrames` now fails where a frame's mark begins and is not whole. It costs nothing. No tester has tried the fix.
+`ZstdFrames` now fails where a frame's mark begins and is not whole. It costs nothing, and the test was seen to fail first. No tester has tried the fix.
