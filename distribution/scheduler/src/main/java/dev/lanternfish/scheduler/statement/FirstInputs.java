@@ -27,9 +27,12 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.plan.ValueRows;
+import dev.lanternfish.plan.Window;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the coordinator's calls under a LIMIT whose input is the same rows in every attempt. */
@@ -91,7 +94,7 @@ public final class FirstInputs {
                 });
   }
 
-  /** A limit or a window can depend on the order in which its rows came. */
+  /** A limit can depend on the order in which its rows came. */
   private static boolean repeats(DistributedPlan plan, PlanNode root) {
     return root.descendants()
         .allMatch(
@@ -105,6 +108,7 @@ public final class FirstInputs {
                   case ValueRows values ->
                       values.rows().stream().flatMap(List::stream).allMatch(FirstInputs::repeats);
                   case Aggregate aggregate -> repeats(aggregate);
+                  case Window window -> repeats(window);
                   case Generate generate ->
                       generate.functions().stream()
                           .flatMap(function -> function.arguments().stream())
@@ -129,6 +133,14 @@ public final class FirstInputs {
                             == AggregateFunction.RowOrder.IGNORED
                         && !(call.distinct()
                             && call.argumentTypes().stream().anyMatch(SqlType::hasSpellings)));
+  }
+
+  /** Rows that tie may come in any order, which cannot show if they are equal in every column. */
+  private static boolean repeats(Window window) {
+    List<SqlType> types = window.input().types();
+    Set<Integer> keys = new HashSet<>(window.partitionBy());
+    window.orderBy().forEach(key -> keys.add(key.column()));
+    return keys.size() == types.size() && types.stream().noneMatch(SqlType::hasSpellings);
   }
 
   private static boolean repeats(@Nullable Expr expr) {

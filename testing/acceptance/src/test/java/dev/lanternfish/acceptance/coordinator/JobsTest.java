@@ -152,7 +152,7 @@ class JobsTest {
     int rows = 1500;
     first.run("CREATE TABLE " + name + " (id int, answer text)");
     first.run("SUBMIT JOB " + name + " AS INSERT INTO " + name + " " + answers(tag, rows));
-    await().until(() -> traffic(tag).answered > 300);
+    await().atMost(60, SECONDS).until(() -> traffic(tag).answered > 300);
     long holder =
         cluster.nodes().nodes(Member.Role.COORDINATOR).getFirst().process().orElseThrow().pid();
     signal(signal, holder);

@@ -152,7 +152,8 @@ class RecoveryTest {
         "wide|''",
         "wide|ORDER BY t.id % 2",
         "(SELECT id, body FROM wide WHERE id <= 30000 AND ai_filter(body, 'any?') EXCEPT SELECT 0, '')|''",
-        "(SELECT id, max(body) AS body FROM wide GROUP BY id)|''"
+        "(SELECT id, max(body) AS body FROM wide GROUP BY id)|''",
+        "(SELECT 50 * row_number() OVER (PARTITION BY id % 50 ORDER BY id, body) - id % 50 AS id, body FROM wide)|''"
       })
   void aReplayDoesNotSpendALimitsAllowanceAgain(String rows, String order) throws Exception {
     int limit = ROWS / 2;
@@ -175,6 +176,15 @@ class RecoveryTest {
   @KnownBug(value = "K10", intermittent = true)
   void aReplayOfASampleDoesNotSpendALimitsAllowanceAgain() throws Exception {
     aReplayDoesNotSpendALimitsAllowanceAgain("(SELECT * FROM wide WHERE random() < 0.5)", "");
+  }
+
+  /** The window's keys do not show that no two rows tie. */
+  @Test
+  @KnownBug(value = "K10", intermittent = true)
+  void aReplayOfAWindowWithTiesDoesNotSpendALimitsAllowanceAgain() throws Exception {
+    aReplayDoesNotSpendALimitsAllowanceAgain(
+        "(SELECT 50 * row_number() OVER (PARTITION BY id % 50 ORDER BY id) - id % 50 AS id, body FROM wide)",
+        "");
   }
 
   /** Here the calls stand above a join with the LIMIT's rows, and run on the workers. */
