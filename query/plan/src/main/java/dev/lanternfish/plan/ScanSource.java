@@ -139,7 +139,8 @@ public sealed interface ScanSource {
    * @param table where it is, in a form that only its scanner knows
    * @param copy holds the rows and columns that a job needs
    * @param only whether the rows of tables that inherit from it are left out
-   * @param enums the labels, in order, of each column that is an enum there and text here
+   * @param enums the labels, in order, of each column that is an enum there and text here. They are
+   *     empty if nobody can tell any more whether it was one
    */
   record Remote(
       String name,

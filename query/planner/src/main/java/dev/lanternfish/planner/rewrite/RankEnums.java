@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.rewrite;
 
+import com.google.common.collect.Streams;
 import com.google.common.graph.Traverser;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
@@ -13,7 +14,6 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.ColumnLineage;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
-import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -21,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,8 +92,8 @@ public final class RankEnums {
         query.outputs());
   }
 
-  /** Whether the query's rows depend on the order of an enum. */
-  public static boolean ordersAny(Query query) {
+  /** The labels of the enums on whose order the query's rows depend. */
+  public static Set<String> orderedLabels(Query query) {
     var named =
         new Query(
             Rels.compute(
@@ -101,13 +103,17 @@ public final class RankEnums {
     return SharedQueries.relations(apply(named).rel()).stream()
         .flatMap(each -> Rels.allNodes(each).stream())
         .flatMap(node -> Rels.terms(node).stream())
-        .anyMatch(
+        .flatMap(
             term ->
-                Terms.anyPart(
-                    term,
-                    part ->
-                        part instanceof Term.Call call
-                            && call.function().matches("enum_(checked_)?key")));
+                Streams.stream(Traverser.<Term>forTree(Term::arguments).depthFirstPreOrder(term)))
+        .flatMap(
+            part ->
+                part instanceof Term.Call call
+                        && call.function().matches("enum_(checked_)?key")
+                        && call.arguments().getFirst() instanceof Term.Literal(_, List<?> labels)
+                    ? labels.stream().map(String::valueOf)
+                    : Stream.empty())
+        .collect(Collectors.toSet());
   }
 
   private Rel rewriteNode(Rel node) {

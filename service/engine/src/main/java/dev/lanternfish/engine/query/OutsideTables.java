@@ -18,6 +18,7 @@ import dev.lanternfish.tables.outside.OutsideCatalogs;
 import dev.lanternfish.tables.postgres.PostgresTable;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -45,23 +46,23 @@ public final class OutsideTables {
     if (!(pinned instanceof ScanSource.Remote old && PostgresTable.lacksLabels(old))) {
       return pinned;
     }
-    return Json.read(
-        scope.caller().once("labels/" + table.key(), () -> Json.write(withLabels(table, old))),
-        ScanSource.class);
+    var kept =
+        (ScanSource.Remote)
+            Json.read(
+                scope
+                    .caller()
+                    .once("labels/" + table.key(), () -> Json.write(withLabels(table, old))),
+                ScanSource.class);
+    // A column that was gone may have been restored.
+    return kept.enums().containsValue(List.<String>of()) ? withLabels(table, old) : kept;
   }
 
-  /** A table that is gone has no order any more, and the job's copy may be all that is left. */
   private ScanSource withLabels(RelationEntry table, ScanSource.Remote old) {
-    try {
-      return load(table) instanceof ScanSource.Remote now
-          ? old.withEnums(PostgresTable.labels(old, now))
-          : old;
-    } catch (SqlException e) {
-      if (e.state() != SqlState.UNDEFINED_TABLE) {
-        throw e;
-      }
-      return old;
-    }
+    Optional<ScanSource.Remote> successor =
+        table
+            .catalog(scope.caller().definitions())
+            .flatMap(catalog -> await(catalogs.successor(catalog.config(), PostgresTable.of(old))));
+    return old.withEnums(PostgresTable.labels(old, successor));
   }
 
   /** For each of a write's reads of its own target, the columns that it looks rows up by. */
@@ -115,14 +116,16 @@ public final class OutsideTables {
   }
 
   private ScanSource ask(CatalogEntry catalog, RelationEntry.Outside outside) {
-    CompletableFuture<ScanSource> asked = catalogs.table(catalog.config(), outside.name());
-    ScanSource source;
+    ScanSource source = await(catalogs.table(catalog.config(), outside.name()));
+    return source instanceof ScanSource.Table iceberg ? iceberg.withLossy(catalog.lossy()) : source;
+  }
+
+  private <T> T await(CompletableFuture<T> asked) {
     try {
-      source = scope.tracked().await(asked);
+      return scope.tracked().await(asked);
     } finally {
       asked.cancel(true);
     }
-    return source instanceof ScanSource.Table iceberg ? iceberg.withLossy(catalog.lossy()) : source;
   }
 
   /** Those that the user may read. Waits a second at most, and not for a catalog that is slow. */

@@ -2,6 +2,7 @@ package dev.lanternfish.engine.query;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -19,28 +20,33 @@ import dev.lanternfish.tables.postgres.PostgresTable;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 
 /**
  * Copies that a job made of PostgreSQL's rows before it knew the labels of their enums. It must not
  * order an enum by a copy that the labels do not fit.
  */
 record UnlabelledCopies(StatementScope scope) {
+  /** No label of PostgreSQL's has this character. */
+  private static final String UNKNOWN = "\0";
+
   void check(Query query, Function<Query, PlannedQuery> planner) {
     if (!(scope.caller().stagingFolder().orElse(null) instanceof String folder)
         || SharedQueries.relations(query.rel()).stream()
             .flatMap(rel -> Rels.allNodes(rel).stream())
-            .noneMatch(UnlabelledCopies::learnedItsLabels)
-        || !RankEnums.ordersAny(query)) {
+            .noneMatch(UnlabelledCopies::learnedItsLabels)) {
       return;
     }
+    Set<String> ordered = RankEnums.orderedLabels(relabel(query, UnlabelledCopies::markUnknown));
+    if (ordered.isEmpty()) {
+      return;
+    }
+    refuseUnknown(ordered);
     var remote = new RemoteReads(scope);
-    Rel asText =
-        SharedQueries.everywhere(
-            query.rel(), rel -> Rels.rewrite(rel, UnlabelledCopies::withoutLabels));
-    String copied =
-        remote.nameOfCopies(
-            PostgresRead.in(planner.apply(new Query(asText, query.outputs())).plan()), folder);
+    Query asText = relabel(query, _ -> Map.of());
+    String copied = remote.nameOfCopies(PostgresRead.in(planner.apply(asText).plan()), folder);
     if (!scope.caller().hasKept(copied)) {
       return;
     }
@@ -64,15 +70,46 @@ record UnlabelledCopies(StatementScope scope) {
         && PostgresTable.lacksLabels(source);
   }
 
-  private static Rel withoutLabels(Rel node) {
-    return node instanceof Rel.Scan scan && scan.source() instanceof ScanSource.Remote source
-        ? new Rel.Scan(source.withEnums(Map.of()), scan.variables(), scan.positions())
-        : node;
+  private static Query relabel(
+      Query query, Function<ScanSource.Remote, Map<String, List<String>>> labels) {
+    UnaryOperator<Rel> rule =
+        node ->
+            node instanceof Rel.Scan scan && scan.source() instanceof ScanSource.Remote source
+                ? new Rel.Scan(
+                    source.withEnums(labels.apply(source)), scan.variables(), scan.positions())
+                : node;
+    return new Query(
+        SharedQueries.everywhere(query.rel(), rel -> Rels.rewrite(rel, rule)), query.outputs());
+  }
+
+  /** Makes each column whose labels are lost an enum of one label, which names it. */
+  private static Map<String, List<String>> markUnknown(ScanSource.Remote source) {
+    return Maps.transformEntries(
+        source.enums(),
+        (column, labels) ->
+            labels.isEmpty()
+                ? List.of(UNKNOWN + "column \"%s\" of \"%s\"".formatted(column, source.name()))
+                : labels);
+  }
+
+  private static void refuseUnknown(Set<String> ordered) {
+    if (ordered.stream()
+            .filter(label -> label.startsWith(UNKNOWN))
+            .sorted()
+            .findFirst()
+            .orElse(null)
+        instanceof String marked) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "this job orders %s, which is gone, and an earlier release did not record whether it was an enum: create it again with its former type, even without rows, and resume the job"
+              .formatted(marked.substring(UNKNOWN.length())));
+    }
   }
 
   private void requireLabels(PostgresRead read, ScanSource copy, int position) {
     Column column = read.source().columns().get(read.columns().get(position));
-    if (!(read.source().enums().get(column.name()) instanceof List<String> labels)) {
+    if (!(read.source().enums().get(column.name()) instanceof List<String> labels)
+        || labels.isEmpty()) {
       return;
     }
     var value = new Variable("value", column.type());

@@ -13,6 +13,7 @@ import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.postgres.PostgresScanner;
 import dev.lanternfish.tables.postgres.PostgresSchema;
+import dev.lanternfish.tables.postgres.PostgresTable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -105,6 +106,18 @@ public final class OutsideCatalogs implements AutoCloseable {
                         new SqlException(
                             SqlState.UNDEFINED_TABLE,
                             "relation \"%s.%s\" does not exist".formatted(catalog.name(), name))));
+  }
+
+  /** See {@link PostgresSchema#successor}. It can be cancelled. */
+  public CompletableFuture<Optional<ScanSource.Remote>> successor(
+      CatalogConfig catalog, PostgresTable old) {
+    return ask(
+        catalog,
+        UnaryOperator.identity(),
+        client ->
+            client instanceof PostgresCatalog(PostgresSchema schema)
+                ? schema.successor(old)
+                : Optional.empty());
   }
 
   /**

@@ -79,6 +79,18 @@ public final class PostgresSchema {
     }
   }
 
+  /** What a table has become, under any name, or else the table that has taken its name. */
+  public Optional<ScanSource.Remote> successor(PostgresTable old) {
+    var session = new PostgresSession(server, secrets);
+    try (session) {
+      session.begin(null);
+      Optional<ScanSource.Remote> named = find(session, server, old.schema(), old.name());
+      return describe(session, server, "c.oid = " + old.oid()).stream().findFirst().or(() -> named);
+    } catch (SQLException e) {
+      throw session.failure(e);
+    }
+  }
+
   /** The tables that our user may read, apart from the server's own and from partitions. */
   public List<ScanSource.Remote> tables(int limit) {
     var session = new PostgresSession(server, secrets);

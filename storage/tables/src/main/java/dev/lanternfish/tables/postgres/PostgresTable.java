@@ -11,7 +11,7 @@ import dev.lanternfish.plan.ScanSource;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,27 +65,42 @@ public record PostgresTable(
 
   /** Whether it may have enums that it does not know of. */
   public static boolean lacksLabels(ScanSource.Remote source) {
-    return !of(source).labelled
-        && source.columns().stream()
-            .map(Column::type)
-            .anyMatch(Set.of(SqlType.TEXT, SqlType.arrayOf(SqlType.TEXT))::contains);
+    return !of(source).labelled && source.columns().stream().anyMatch(PostgresTable::mayBeEnum);
   }
 
-  /** Gives each column the labels that it has now, or else those of one that has taken its name. */
-  public static Map<String, List<String>> labels(ScanSource.Remote old, ScanSource.Remote now) {
-    List<String> present = of(now).columnIds();
+  private static boolean mayBeEnum(Column column) {
+    return column.type().equals(SqlType.TEXT)
+        || column.type().equals(SqlType.arrayOf(SqlType.TEXT));
+  }
+
+  /**
+   * Gives each column the labels that it has now, or else those of one that has taken its name. The
+   * list is empty for a column that may have been an enum, and is gone or of another type.
+   */
+  public static Map<String, List<String>> labels(
+      ScanSource.Remote old, Optional<ScanSource.Remote> successor) {
     Map<String, List<String>> labels = new HashMap<>();
     Streams.forEachPair(
         old.columns().stream(),
-        of(old).columnIds().stream().map(present::indexOf),
-        (column, position) -> {
-          Column heir = position < 0 ? column : now.columns().get(position);
-          if (heir.type().equals(column.type())
-              && now.enums().get(heir.name()) instanceof List<String> its) {
-            labels.put(column.name(), its);
+        of(old).columnIds().stream(),
+        (column, id) -> {
+          if (successor.flatMap(now -> heir(column, id, now)).orElse(null) instanceof Column heir) {
+            if (successor.orElseThrow().enums().get(heir.name()) instanceof List<String> its) {
+              labels.put(column.name(), its);
+            }
+          } else if (mayBeEnum(column)) {
+            labels.put(column.name(), List.of());
           }
         });
     return labels;
+  }
+
+  private static Optional<Column> heir(Column column, String id, ScanSource.Remote now) {
+    int position = of(now).columnIds().indexOf(id);
+    String name = position < 0 ? column.name() : now.columns().get(position).name();
+    return now.columns().stream()
+        .filter(each -> each.name().equals(name) && each.type().equals(column.type()))
+        .findFirst();
   }
 
   PostgresTable withRows(double estimate) {

@@ -19,7 +19,6 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.core.LocalPorts;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Change;
@@ -1080,18 +1079,43 @@ class PostgresCatalogTest {
     assertThat(rows("SELECT * FROM older_fitting, older_unordered")).isEqualTo("high|3|3|3");
   }
 
-  @KnownBug("Z3540")
   @Test
-  void anOlderCopyKeepsItsOrderOnceItsTableIsGone() throws Exception {
+  void anOlderCopyIsNotOrderedWhileItsTableIsGone() throws Exception {
     Path folder = createGrades();
     stopOnAnOlderCopy("bereft", "max(g)", "true");
+    stopOnAnOlderCopy("counting", "count(g)", "g <> 'low'");
     Files.writeString(folder.resolve("file"), "x");
     server.run("DROP TABLE graded");
 
+    admin.run("RESUME JOB bereft; RESUME JOB counting");
+    assertFails(admin, "WAIT FOR JOB bereft", "55000").hasMessageContaining("column \"g\"");
+    admin.run("WAIT FOR JOB counting");
+    server.run("CREATE TABLE graded (g grade)");
     admin.run("RESUME JOB bereft");
     admin.run("WAIT FOR JOB bereft");
 
-    assertThat(rows("TABLE older_bereft")).isEqualTo("high|3");
+    assertThat(rows("SELECT * FROM older_bereft, older_counting")).isEqualTo("high|3|2|2");
+  }
+
+  @Test
+  void anOlderCopyKeepsItsOrderOnceItsTableIsRenamed() throws Exception {
+    Path folder = createGrades();
+    stopOnAnOlderCopy("moved", "max(g)", "true");
+    stopOnAnOlderCopy("named", "max(name)", "true");
+    Files.writeString(folder.resolve("file"), "x");
+    server.run(
+        """
+        ALTER TABLE graded RENAME TO former; CREATE TABLE graded (g text, name text);
+        ALTER TABLE former RENAME g TO mark; ALTER TABLE former DROP name""");
+    try {
+      admin.run("RESUME JOB moved; RESUME JOB named");
+      assertFails(admin, "WAIT FOR JOB named", "55000").hasMessageContaining("column \"name\"");
+      admin.run("WAIT FOR JOB moved");
+    } finally {
+      server.run("DROP TABLE former");
+    }
+
+    assertThat(rows("TABLE older_moved")).isEqualTo("high|3");
   }
 
   /** Returns the empty folder in which the jobs look for their file. */
