@@ -87,7 +87,7 @@ record UnlabelledCopies(StatementScope scope) {
     return Maps.transformEntries(
         source.enums(),
         (column, labels) ->
-            labels.isEmpty()
+            requireNonNull(labels).isEmpty()
                 ? List.of(UNKNOWN + "column \"%s\" of \"%s\"".formatted(column, source.name()))
                 : labels);
   }
