@@ -24,20 +24,20 @@ regressions, or holes in a fix. Every group had some, so a fix that nobody has t
 | G12, G14, P7, S5, S7, C1, C5, C16 to C18, C24, P11, K22, Z240, Z241 | Z270 to Z274; K22 counted too few | |
 | Z230 to Z236, Z137, Z138, Z166, Z180, Z141, Z142, Z144, Z145, Z134, Z252, P10 | Z280 to Z285 | |
 | Q8, F14, K21, H6, H11, Z260, Z261, F8, V5, V11, Z181, M14, K4 | Z290 to Z293 | |
-| K20, K28, G11, Z135, Z139, Z161, Z242, Z244, and seven runs of the promise check | Z300 (in G11's entry) to Z303 | G11 |
-| Z280 to Z284, Z290 to Z292, Z6, Z182, Z190, Z201, Z210, Z211, Z220 to Z223, Z251, K24, M10, H16, F9 | Z360 to Z364, and Z382 again | Z363, Z364 |
+| K20, K28, G11, Z135, Z139, Z161, Z242, Z244, and seven runs of the promise check | Z300 (in G11's entry) to Z303 | |
+| Z280 to Z284, Z290 to Z292, Z6, Z182, Z190, Z201, Z210, Z211, Z220 to Z223, Z251, K24, M10, H16, F9 | Z360 to Z364, and Z382 again | Z363 |
 | Z400 to Z405, Z328, Z413, Z340 to Z343 | Z430 to Z434 | |
 | Z90, S12, K27, Z390, Z391, K22, Z380 to Z382, K13 | Z440 to Z444 | |
 | Z311, Z313, Z331, Z344, Z345 | Z450 to Z454 | |
 | F14, Z202, M13, K9, Q3 | Z480 to Z483; F14's fix was undone | |
-| Z433, Z434, Z192, Z363, and the speed of G11's | Z490 to Z492; Z363's fix was undone | Z492 |
-| Z360 to Z362, Z312, Z382, Z315's resume, Z408, K28, Z430 to Z432 | Z470 to Z474 | Z473 |
+| Z433, Z434, Z192, Z363, and the speed of G11's | Z490 to Z492; Z363's fix was undone | |
+| Z360 to Z362, Z312, Z382, Z315's resume, Z408, K28, Z430 to Z432 | Z470 to Z474 | |
 | Z452 to Z454, Z510, Z480 to Z483, Z490, Z491, K10's groups, Z191, Z332's warning, C12 on HTTP/2, C17's parts a and d | Z560, Z561 | |
 | Z382, Z472, Z470, Z341, Z471, Z474, by three testers | Z570, Z571, Z581 to Z584, Z611, Z613; Z470's fix was undone | |
 | Z534, Z537, Z575, Z530 to Z532, Z586 | Z601, Z620, Z625; Z537's fix was undone | |
 | Z547, and the two undoings | Z630 | |
 | PR3 to PR7, PR10, K6, Z407, Z536, Z560, Z820, Z822, `only_new` and REST catalogs | Z920 to Z926 | |
-| Handed-on and raced jobs, collected lists, volatile functions, views' proxies and the audit | Z940 to Z948 | Z947, Z948 |
+| Handed-on and raced jobs, collected lists, volatile functions, views' proxies and the audit | Z940 to Z948 | Z947 |
 | The table of outcomes, pools, Z90, PR1, Z740, Z741, OAuth and the bill | Z960 to Z963 | |
 | Deadlines, flex, both batch APIs, OAuth and a restored copy | Z1145, Z1147, Z1150 | Z1150 |
 | Resource groups, slow workers, rolling restarts and small queries on S3 | Z1180, Z1181 | |
@@ -45,8 +45,8 @@ regressions, or holes in a fix. Every group had some, so a fix that nobody has t
 | An upgrade; PR2, PR8, PR9, PR11, S12, K20, K22, Z455, Z470, Z570, Z584, Z821, and the mends of Z660 to Z663 and Z920 to Z963 | Z1220 to Z1223, Z1280, Z1281, Z1290; Z117's test could not fail | |
 | Page indexes, totals from manifests, the scan kernels and the everyday proxy | Z1240 to Z1242 | |
 | Compacted answers, request templates, the reply reader and the HTTP/2 writer | Z1260 to Z1265, Z1310 | |
-| The rows that Z364 and the narrowing of K9 and Z410 return | Z1320 | Z1320 |
-| Automatic merges, row identities and deadlines | Z660 to Z664 | Z664 |
+| The rows that Z364 and the narrowing of K9 and Z410 return | Z1320 | |
+| Automatic merges, row identities and deadlines | Z660 to Z664 | |
 
 VACUUM's fixes held through 684 writes beside 167 VACUUMs on two coordinators. The row limit's fix matched a plain SQL function in 8,031 random queries.
 Three testers of the whole system at 63404d2f met the earlier fixes on S3: in seven runs of the promise check with 87 faults, in upgrades and restores, in logins and in the console. They found Z130 to Z145 and Z160 to Z168.
@@ -216,7 +216,7 @@ A reviewer (a model) who had written none of them read these changes, from b6bea
 | Z5's test | Weaker than the finder's script: it had no `EXPLAIN ANALYZE` and no conflict. `RebindingTest` now has both |
 
 Another read every changed hunk of the 49 test files that lost lines after 63404d2f. Three were weaker. `CatalogTest`'s case for K28 and `MovedCallsTest`'s unordered `LIMIT (SELECT 10)` were restored.
-K20's test, which was skipped on older kernels, was reported as restored too, but had been given 240 s there in place of 30. It now has 30 s everywhere, and [K20](K20-stalled-client-vanishes.md) is open on those kernels.
+K20's test, which was skipped on older kernels, was reported as restored too, but had been given 240 s there in place of 30. It now has 30 s everywhere, which [K20](K20-stalled-client-vanishes.md)'s later fix keeps from Linux 5.4.
 `ModelDefinitionsTest` had lost its view with a constant call in the fix of C8, and has it again. `RebindingTest`, `MemoryPoolTest`, `MaterializedViewsTest`, `CsvShapeTest` and `ProxyTest` expect other results on purpose, for reasons that hold. The rest are as strict.
 
 A third read the changes from ad65fbf6 to 5e44a2d9. The tests of Z202, Q3 and M13 had got 20 or 30 s in place of 3 when they lost their marks, and have 3 s again. `JobEndingsTest` has its job without a model back, and two Python clients flush before they exit.
@@ -252,8 +252,13 @@ Independent testers (models) each had half an hour on a real cluster.
 
 ## What the fixes cost
 
-[The reference job](../earlier-benchmarks.md#the-reference-job) takes the same time and calls as at b6bea6cd, and about a quarter more CPU. That rise came with the fixes that include [P4](P4-two-answers-when-shards-move.md)'s copies, and was not traced further.
+After the first fixes since b6bea6cd, [the reference job](../earlier-benchmarks.md#the-reference-job) took the same time and calls as at b6bea6cd, and about a quarter more CPU. That rise came with the fixes that include [P4](P4-two-answers-when-shards-move.md)'s copies, and was not traced further.
 Costs that it does not meet are in each entry, and in the [changelog](../../CHANGELOG.md) where users must act.
+
+**Most fixes since 0.4.0 (87087111) have no measured cost.** Where neither an entry nor the design that it links to gives a figure, no measurement was recorded: take its cost in time, memory and calls as not measured.
+That does not mean that it is free. A cost without a figure, such as "one more read" or "nothing", is no measurement either.
+What a fix now refuses is among the changelog's steps. Measured costs include those of [full refreshes](Z3383-full-refresh-is-slow.md), [joins through views](Z3384-readers-join-holds-the-large-side.md),
+[rare matches under a LIMIT](Z3804-rare-matches-one-call-at-a-time.md), [replacements on a lone worker](Z3140-replacements-lost-with-their-writer.md), [token limits](../token-limits.md#open-requests) and [commits](../../docs/internals/storage-benchmarks.md#a-fed-table).
 
 ## Changed tests of 0.5.0
 

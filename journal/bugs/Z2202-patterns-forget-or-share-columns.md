@@ -10,4 +10,4 @@ Feeds now lie in the record's segments, without a limit, and only dates are fold
 A pattern with no feed of its own goes on from the one that 0.4.0 stored under its old name. So on such a table a new `shop_33` still starts with the shops' shared columns. The old name does not say which patterns it stood for,
 and starting afresh would move the columns of every existing load.
 
-Still open: [Z3187](Z3187-numbered-folder-takes-old-columns.md). On an upgraded table, a new numbered folder takes other folders' columns.
+Fixed later: [Z3187](Z3187-numbered-folder-takes-old-columns.md). On an upgraded table, a new numbered folder took other folders' columns.

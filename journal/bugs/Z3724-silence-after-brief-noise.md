@@ -9,4 +9,4 @@ The floor is now 0.5 a second, which is what a request refused within its own se
 
 The simulation missed this because its refusals took no time. With refusals that take 300 ms, all three cases of the test failed, with up to 17 silent seconds in a row. The worst of the 90 runs now has one.
 
-No tester has tried the fix, and the tester's script was not rerun on a real cluster. The crawl in the same report stays open as [Z3603](Z3603-crawl-after-brief-noise.md).
+No tester has tried the fix, and the tester's script was not rerun on a real cluster. The crawl in the same report was fixed later, as [Z3603](Z3603-crawl-after-brief-noise.md).
