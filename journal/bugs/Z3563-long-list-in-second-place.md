@@ -1,18 +1,30 @@
 # Z3563. A LIMIT keeps any rows of a recursion in a union, or on the right of a join
 Status: open
 Found by: a developer (a model), fixing Z3222
-Test: `ListOrderTest.soItDoesForALateralRecursion`; the fixed part: `ListOrderTest.soItDoesForARecursionInAUnion`, `ListOrderTest.aLimitKeepsTheFirstRowsOfAListOfAnyLength`, `ListOrderTest.aLimitStopsAnEndlessListThatCannotStreamInOrder`
+Test: `ListOrderTest.soItDoesBelowAnotherSubquery`; the fixed part: `ListOrderTest.soItDoesForALateralRecursion`, `ListOrderTest.aLateralRecursionEndsBeforeTheNextBegins`, `ListOrderTest.soItDoesForARecursionInAUnion`, `ListOrderTest.aLimitKeepsTheFirstRowsOfAListOfAnyLength`, `ListOrderTest.aLimitStopsAnEndlessListThatCannotStreamInOrder`
 
 Only the leading list of a plan could [stream in order](../streamed-lists.md). A union's branches ran side by side, and a join held its right side. So a LIMIT took any rows of a recursion there, or of a series of over ten million rows.
 
 **Fixed.** A union of lists reads [its branches in turn](../streamed-lists.md#lists-in-second-place), and the longer of two joined lists leads.
 
-**Cost.** Such a union runs in one task. That was not measured.
+A lateral recursion ran for all outer rows at once, and so gave each row's first round first. `LateralRecursions` now runs it for one row of a list after another, which needs no sort.
+
+**Cost.** Such a union runs in one task. Each run of a lateral recursion starts a small task and builds its joins again, so there may be at most 1,000 runs, over 10 million table rows in all. Neither cost was measured.
 
 **What failed.** At first every such list got its sort. Three queries that had given rows then hung: a random answer in an endless branch stayed below the sort, and a join, inner or left, with an endless list waited for partners that never came.
 
 **Open.** So these are still not sorted:
 - a list with a random answer, or with a call outside a condition;
 - an endless list on the right of a join that has a condition;
-- a lateral recursion, and a product of over ten million rows for each leading row;
+- a lateral recursion beyond those bounds, with a call, or below another join or subquery. Nor is an endless one under a condition, which might drop all the rows of the first run;
+- a product of over ten million rows for each leading row;
 - any such list in a materialized view or a job of 0.4.0 that has random answers, since it finds those by its plan.
+
+**SQL leaves all of these open,** since the LIMIT has no `ORDER BY`. For two, PostgreSQL 17.10's own rows change with its plan:
+
+| Query | By default | With another plan |
+|---|---|---|
+| `VALUES (4), (2), (9)` left joined with a series, `LIMIT 2` | 2, 4 | 4, 2 with hash and merge joins off |
+| A lateral recursion from 11 and from 1, with `IN (SELECT ...)`, `LIMIT 3` | 11, 12, 13 | 1, 2, 3 with hash joins and nested loops off |
+
+Nor does it keep a product in its written order: of three series, the second changed first. In the other cases it keeps the first rows in practice, so the bug stays open.

@@ -62,6 +62,7 @@ import dev.lanternfish.planner.subquery.CompareWithExtremes;
 import dev.lanternfish.planner.subquery.ComputeKeysOutside;
 import dev.lanternfish.planner.subquery.Decorrelate;
 import dev.lanternfish.planner.subquery.HashSoundKeys;
+import dev.lanternfish.planner.subquery.LateralRecursions;
 import dev.lanternfish.planner.subquery.SimplifySubqueries;
 import dev.lanternfish.planner.subquery.SplitRowMembership;
 import dev.lanternfish.planner.subquery.StopRecursions;
@@ -182,7 +183,7 @@ record Pipeline(
         whole(
             "HashSoundKeys",
             rel -> demand.isPaced() ? rel : new HashSoundKeys(estimator, smallRows).apply(rel)),
-        whole("CheckRowCounts.inSubqueries", CheckRowCounts::inSubqueries),
+        whole("CheckRowCounts.inSubqueries", rel -> CheckRowCounts.inSubqueries(rel, keepsPlan)),
         each("SubqueriesToJoins", SubqueriesToJoins::apply),
         each("MatchTestedRandomAnswers", MatchTestedRandomAnswers::apply),
         each("NameTestedRandomAnswers", NameTestedRandomAnswers::apply),
@@ -192,7 +193,10 @@ record Pipeline(
         each("SealViews", SealViews::apply),
         // Filters go down before decorrelation, which copies them with the outer rows.
         PUSH_DOWN_FILTERS,
-        whole("CheckRowCounts", CheckRowCounts::apply),
+        whole("CheckRowCounts", rel -> CheckRowCounts.apply(rel, !keepsPlan && !demand.isPaced())),
+        each(
+            "LateralRecursions",
+            rel -> keepsPlan ? rel : new LateralRecursions(estimator).apply(rel)),
         each("RaiseCostlyExists.laterals", RaiseCostlyExists::laterals),
         withDemand(
             "SubqueryByRow",

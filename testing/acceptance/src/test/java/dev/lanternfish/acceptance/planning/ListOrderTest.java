@@ -16,6 +16,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -130,13 +131,62 @@ class ListOrderTest {
   }
 
   @Test
-  @KnownBug("Z3563")
   void soItDoesForALateralRecursion() throws Exception {
     assertGives(
         "%s",
         "SELECT array_agg(n ORDER BY n) FROM (SELECT n FROM (VALUES (1), (11)) v (k), LATERAL (WITH RECURSIVE r (n) AS (SELECT k UNION ALL SELECT n + 1 FROM r WHERE n < k + 5) TABLE r) r LIMIT 3) s",
         1,
         3);
+  }
+
+  /** Each has the numbers from 1 in order, in runs of four. */
+  static Stream<String> lateralRecursions() {
+    String fours = "SELECT 4 * k + 1 UNION ALL SELECT n + 1 FROM r WHERE n % 4 > 0";
+    return Stream.of(
+            "(VALUES (0), (1), (2)) v (k)",
+            "generate_series(0, 900) k",
+            "unnest(ARRAY[0, 1, 2, 1]) k")
+        .flatMap(
+            list ->
+                Stream.of(
+                        fours,
+                        fours.replace("UNION ALL", "UNION"),
+                        "SELECT 4 * k + 1 UNION ALL SELECT id FROM r JOIN generate_series(1, 20) id ON id = n + 1 WHERE n < 4 * k + 4",
+                        "SELECT 4 * k + 1 UNION ALL SELECT n + 1 FROM r WHERE EXISTS (SELECT FROM generate_series(1, 3) g WHERE g = n - 4 * k)")
+                    .map(
+                        rows ->
+                            "SELECT n FROM %s, LATERAL (WITH RECURSIVE r (n) AS (%s) TABLE r) r"
+                                .formatted(list, rows)));
+  }
+
+  @ParameterizedTest
+  @MethodSource("lateralRecursions")
+  void aLateralRecursionEndsBeforeTheNextBegins(String rows) throws Exception {
+    String query = "SELECT array_agg(n ORDER BY n) FROM (%s) s";
+    assertGives(query, rows + " LIMIT 6", 1, 6);
+    assertGives(query, rows + " WHERE k < 5 AND n > k + 1 LIMIT 3 OFFSET 2", 4, 6);
+    assertGives(query, rows + " WHERE " + PASSES + " LIMIT 3", 3, 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "true LIMIT 3, 1",
+    "k = 11 LIMIT 3, 11",
+    "k = 11 AND n < 14 LIMIT 3, 11",
+    "n >= 11 AND n < k + 3 LIMIT 3, 11"
+  })
+  void anEndlessLateralRecursionKeepsNoLimitWaiting(String rest, int first) throws Exception {
+    assertGives(
+        "SELECT array_agg(n ORDER BY n) FROM (SELECT n FROM (VALUES (1), (11)) v (k) JOIN LATERAL (WITH RECURSIVE r (n) AS (SELECT k UNION ALL SELECT n + 1 FROM r) TABLE r) r ON %s) s",
+        rest, first, first + 2);
+  }
+
+  @Test
+  @KnownBug("Z3563")
+  void soItDoesBelowAnotherSubquery() throws Exception {
+    assertGives(
+        "SELECT array_agg(n ORDER BY n) FROM (%s WHERE n IN (SELECT id FROM ids) LIMIT 3) s",
+        lateralRecursions().findFirst().orElseThrow(), 1, 3);
   }
 
   @ParameterizedTest
