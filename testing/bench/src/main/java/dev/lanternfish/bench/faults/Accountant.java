@@ -9,10 +9,15 @@ import dev.lanternfish.bench.faults.Event.Reply;
 import dev.lanternfish.bench.faults.Event.Row;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
-/** Buys a few answers, reads the bill, and much later asks whether they are still stored. */
+/** Buys a few answers, reads the bill, and much later asks whether they are still stored and audited. */
 record Accountant(Client client) {
   private static final int MOST_ROWS = 40;
+
+  /** After this long, an administrator's statement goes on without its audit record. */
+  private static final double AUDIT_PATIENCE_SECONDS = 5;
 
   void buy() throws InterruptedException {
     Recorder recorder = client.recorder;
@@ -34,6 +39,26 @@ record Accountant(Client client) {
         reply.coordinator(),
         "a bill",
         sql -> recorder.add(new Billed(prompt.tag(), reply, (long) sql.number(bill))));
+  }
+
+  /** Each query that bought answers has a record, even if its coordinator was killed just after. */
+  void checkAudit() throws InterruptedException {
+    Set<String> missing = new TreeSet<>();
+    for (Event event : client.recorder.events()) {
+      if (event instanceof Bought(Prompt prompt, _, Reply reply)
+          && reply.ended() - reply.began() < AUDIT_PATIENCE_SECONDS) {
+        missing.add(prompt.tag());
+      }
+    }
+    int judged = missing.size();
+    String query =
+        "SELECT substring(sql FROM '\\[tag:(bill\\d+)\\]') FROM system.query_history WHERE sql ~ '\\[tag:bill\\d+\\]'";
+    client.insist(
+        query, "", sql -> sql.rows(query).forEach(missing::removeAll), Reply::succeeded);
+    client.recorder.note("the audit was searched for %d paid queries".formatted(judged));
+    if (!missing.isEmpty()) {
+      client.recorder.surprise(Violation.Promise.AUDIT, "paid queries have no record: %s", missing);
+    }
   }
 
   /** Looks for all that was bought during the faults, without a call. */

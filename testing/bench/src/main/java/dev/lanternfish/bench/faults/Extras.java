@@ -104,6 +104,7 @@ record Extras(Client.Work setUp, List<Repeated> repeated, List<Load.Step> inCalm
   private static void checkBooks(Client client) throws InterruptedException {
     Accountant accountant = new Accountant(client);
     accountant.recall();
+    accountant.checkAudit();
     for (int i = 0; i < BILLS_IN_CALM; i++) {
       accountant.buy();
     }

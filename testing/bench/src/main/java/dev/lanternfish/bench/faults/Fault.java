@@ -27,6 +27,8 @@ public enum Fault {
   GATEWAY_OUTAGE,
   /** From 30% to 90% of requests get a 500, a reset or broken JSON. */
   FLAKY_GATEWAY,
+  /** No request is answered, for longer than a job may stand still without a reason. */
+  SILENT_GATEWAY,
   /** Three times, any one of MinIO's nodes is killed and started again. */
   RESTART_STORE_NODE(Needs.MINIO),
   PAUSE_STORE(Needs.MINIO),

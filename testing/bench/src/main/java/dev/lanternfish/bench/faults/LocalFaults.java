@@ -102,6 +102,11 @@ public final class LocalFaults implements FaultCheck.Faults {
         gateway.configure(
             Map.of("share_500", Fault.USUAL_FAILURE_SHARE, "share_reset", 0, "share_malformed", 0));
       }
+      case SILENT_GATEWAY -> {
+        gateway.configure(Map.of("stalled", true));
+        Thread.sleep(Duration.ofSeconds((long) JobRules.SILENT_SECONDS + 8));
+        gateway.configure(Map.of("stalled", false));
+      }
       case RESTART_STORE_NODE -> {
         for (int i = 0; i < 3; i++) {
           requireNonNull(testbed.store())
@@ -184,7 +189,7 @@ public final class LocalFaults implements FaultCheck.Faults {
               List.of(leader()),
               cluster.nodes(Role.WORKER).stream().filter(node -> node.index() % 2 == 0).toList());
       case FLICKER_GATEWAY -> cluster.nodes(Role.WORKER);
-      case GATEWAY_OUTAGE, FLAKY_GATEWAY, RESTART_STORE_NODE, PAUSE_STORE -> List.of();
+      case GATEWAY_OUTAGE, FLAKY_GATEWAY, SILENT_GATEWAY, RESTART_STORE_NODE, PAUSE_STORE -> List.of();
     };
   }
 

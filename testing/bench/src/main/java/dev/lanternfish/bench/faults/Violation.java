@@ -10,6 +10,7 @@ public record Violation(Promise promise, String evidence) {
     LIMIT,
     BUDGET,
     BILLS,
+    AUDIT,
     STORED_ANSWERS,
     CLEARED_CACHE,
     JOBS,
