@@ -15,4 +15,7 @@ Other work shared the machine, whose load average was 40 to 210 on 32 cores.
 | Five new rules, of the audit, stored answers and loads | nodes' and the store's faults | No breach, after a first run in which two of the rules were themselves wrong |
 
 The rule that each `only_new` file loads once, which had found Z2300, then went into `bench faults`. There its loads also join a table that is still being written, and its first run found [Z3880](bugs/Z3880-load-joins-a-new-file-to-older-tables.md).
-The faults and rules that found Z3400 and Z3401, a gateway that answers nothing and the audit's completeness, are not in `bench faults`.
+It later got the fault that found Z3400, a gateway that answers nothing, and the rule that found Z3401, that each paid query has an audit record. Neither was run against the code that had those bugs.
+
+The silent gateway's first run, on HTTP/1.1, reported 2,107 requests in a second under a quota of 2,000. The fake gateway had run out of sockets. Two runs in which it did not had no violation.
+With only 5,000 sockets it reported 3,205, while by the kernel's stamps no calendar second had more than 1,975, and the seconds in which it refused most had under 750. So it counts requests that it reads late as a burst, and that fault runs only on HTTP/2.

@@ -12,7 +12,10 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 
-/** Buys a few answers, reads the bill, and much later asks whether they are still stored and audited. */
+/**
+ * Buys a few answers, reads the bill, and much later asks whether they are still stored and
+ * audited.
+ */
 record Accountant(Client client) {
   private static final int MOST_ROWS = 40;
 
@@ -53,8 +56,7 @@ record Accountant(Client client) {
     int judged = missing.size();
     String query =
         "SELECT substring(sql FROM '\\[tag:(bill\\d+)\\]') FROM system.query_history WHERE sql ~ '\\[tag:bill\\d+\\]'";
-    client.insist(
-        query, "", sql -> sql.rows(query).forEach(missing::removeAll), Reply::succeeded);
+    client.insist(query, "", sql -> sql.rows(query).forEach(missing::removeAll), Reply::succeeded);
     client.recorder.note("the audit was searched for %d paid queries".formatted(judged));
     if (!missing.isEmpty()) {
       client.recorder.surprise(Violation.Promise.AUDIT, "paid queries have no record: %s", missing);

@@ -27,8 +27,11 @@ public enum Fault {
   GATEWAY_OUTAGE,
   /** From 30% to 90% of requests get a 500, a reset or broken JSON. */
   FLAKY_GATEWAY,
-  /** No request is answered, for longer than a job may stand still without a reason. */
-  SILENT_GATEWAY,
+  /**
+   * No request is answered, for longer than a job may stand still without a reason. On HTTP/1.1 the
+   * gateway would run out of sockets, and count the requests that it reads late as a burst.
+   */
+  SILENT_GATEWAY(Needs.HTTP2),
   /** Three times, any one of MinIO's nodes is killed and started again. */
   RESTART_STORE_NODE(Needs.MINIO),
   PAUSE_STORE(Needs.MINIO),
@@ -48,7 +51,8 @@ public enum Fault {
 
   private enum Needs {
     NETWORK,
-    MINIO
+    MINIO,
+    HTTP2
   }
 
   private final ImmutableSet<Needs> needs;
@@ -57,8 +61,10 @@ public enum Fault {
     this.needs = ImmutableSet.copyOf(needs);
   }
 
-  boolean isPossible(boolean network, boolean minio) {
-    return (network || !needs.contains(Needs.NETWORK)) && (minio || !needs.contains(Needs.MINIO));
+  boolean isPossible(boolean network, boolean minio, boolean http2) {
+    return (network || !needs.contains(Needs.NETWORK))
+        && (minio || !needs.contains(Needs.MINIO))
+        && (http2 || !needs.contains(Needs.HTTP2));
   }
 
   /** The share of requests that fail with a 500 at other times. */

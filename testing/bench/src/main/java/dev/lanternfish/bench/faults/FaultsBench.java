@@ -99,7 +99,7 @@ public final class FaultsBench implements Callable<Integer> {
     checkArgument(faultTimes == null || !connect.isEmpty(), "--fault-times needs --connect");
     checkArgument(!network || gateway == null, "--network starts a gateway of its own");
     for (Fault fault : faults) {
-      checkArgument(isPossible(fault), "%s needs --network, --minio or both", fault);
+      checkArgument(isPossible(fault), "%s needs --network, --minio or --http 2", fault);
     }
     if (network && !insideNamespace) {
       return Network.rerunInOwnNamespace();
@@ -177,7 +177,7 @@ public final class FaultsBench implements Callable<Integer> {
   }
 
   private boolean isPossible(Fault fault) {
-    return fault.isPossible(network, minio != null);
+    return fault.isPossible(network, minio != null, http.equals("2"));
   }
 
   private void saveLogs(LocalCluster cluster) throws IOException {

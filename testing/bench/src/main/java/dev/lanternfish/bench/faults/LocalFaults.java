@@ -189,7 +189,8 @@ public final class LocalFaults implements FaultCheck.Faults {
               List.of(leader()),
               cluster.nodes(Role.WORKER).stream().filter(node -> node.index() % 2 == 0).toList());
       case FLICKER_GATEWAY -> cluster.nodes(Role.WORKER);
-      case GATEWAY_OUTAGE, FLAKY_GATEWAY, SILENT_GATEWAY, RESTART_STORE_NODE, PAUSE_STORE -> List.of();
+      case GATEWAY_OUTAGE, FLAKY_GATEWAY, SILENT_GATEWAY, RESTART_STORE_NODE, PAUSE_STORE ->
+          List.of();
     };
   }
 
