@@ -129,8 +129,6 @@ Leads that nobody has followed:
 - `verify` beside `VACUUM ... RETAIN` twice reported missing files of tables, and it ignores a damaged `backup/source.json`.
 - A running leader on S3 may write its ledgers into a store that was swapped in under it.
 - The commits that prepare a materialized view or a staged model still ignore a cancel while the store is silent (by reading).
-- On MinIO, `s3://bucket//key` once loaded a file that `only_new` had loaded as `s3://bucket/key`.
-- A Parquet file with no columns stops its feed with XX001, and one key with a control character fails a whole listing.
 - Revoking a lake's keys every 1.5 s failed two reads. A missing `sslrootcert` is not named.
 - After an insert, a view's proxy labelled every new text, while its notice said that 45% go to the model.
 - 27 of 375 generated statements over endless lists gave other rows than PostgreSQL. Those that were read leave the order open.

@@ -15,9 +15,9 @@ An independent tester (a model) then lost no row of 1,053 files in 18 forms, and
 
 | | Gap | Mend |
 |---|---|---|
-| Z4141 | The first statement under `REPEATABLE READ` kept its first look at a lake's table | Those snapshots are let go too. No test of ours covers it |
+| Z4141 | The first statement under `REPEATABLE READ` kept its first look at a lake's table | Those snapshots are let go too. `IcebergCatalogTest.aFirstLoadUnderRepeatableReadSeesATableAsItIsAfterTheListing` was seen to fail without that |
 | Z4142 | A later statement cannot move, even after a mere `SAVEPOINT`. We had only documented that | It fails with 40001 if a table that it reads has changed. With a catalog's table it fails with 0A000, since PostgreSQL's changes cannot be seen |
-| Z4143 | `now()` stayed older than the listing, so `valid_from <= now()` dropped rows | A statement outside a transaction block reads the clock again. Inside one, `now()` is the time of `BEGIN`, as SQL defines it |
+| Z4143 | `now()` stayed older than the listing, so `valid_from <= now()` dropped rows | A statement outside a transaction block reads the clock again. For one inside, see [Z4302](Z4302-file-is-later-than-begin.md) |
 
 Another tester saw those mends hold in 27 cases. It found that a load which joins its own changed target, and writes no row, still used up its file (Z4183). A target that the load reads is no longer exempt.
 

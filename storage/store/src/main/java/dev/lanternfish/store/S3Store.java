@@ -29,6 +29,7 @@ import software.amazon.awssdk.core.exception.RetryableException;
 import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.EncodingType;
 import software.amazon.awssdk.services.s3.model.MultipartUpload;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
@@ -273,7 +274,12 @@ public final class S3Store implements ObjectStore {
     Supplier<List<Listed>> listing =
         () ->
             client
-                .listObjectsV2Paginator(list -> list.bucket(bucket).prefix(prefix + keyPrefix))
+                // XML cannot hold every character of a key. The client decodes them.
+                .listObjectsV2Paginator(
+                    list ->
+                        list.bucket(bucket)
+                            .prefix(prefix + keyPrefix)
+                            .encodingType(EncodingType.URL))
                 .contents()
                 .stream()
                 .map(

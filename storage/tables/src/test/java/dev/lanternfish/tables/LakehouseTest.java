@@ -12,7 +12,6 @@ import com.sun.net.httpserver.HttpServer;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.DirectoryStore;
@@ -209,7 +208,17 @@ class LakehouseTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"28", "28b5", "28b52f", "28b52ffd"})
+  @ValueSource(
+      strings = {
+        "28",
+        "28b5",
+        "28b52f",
+        "28b52ffd",
+        "50",
+        "5f2a4d",
+        "502a4d18",
+        "502a4d180400000001"
+      })
   void zstdThatIsCutInTheMarkOfALaterFrameFails(String tail) throws Exception {
     Path file = zstdFollowedBy(tail);
 
@@ -219,11 +228,34 @@ class LakehouseTest {
   }
 
   @Test
-  @KnownBug("Z4181")
   void aSkippableFrameOfZstdIsSkipped() throws Exception {
     Path file = zstdFollowedBy("502a4d180400000001020304");
 
     assertThat(warehouse.read(Warehouse.scanAll(warehouse.files("csv", file), null))).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void skippableFramesMayStandAroundAnyFrame(int seed) throws Exception {
+    Python.run(
+        directory,
+        """
+        import pathlib, random, struct, zstandard
+        random.seed(%d)
+        def skippable():
+            size = random.choice([0, 4, 100000])
+            return struct.pack('<II', 0x184D2A50 + random.randrange(16), size) + random.randbytes(size)
+        def frame(text):
+            options = zstandard.ZstdCompressionParameters(window_log=random.choice([20, 27]))
+            stream = zstandard.ZstdCompressor(compression_params=options).compressobj()
+            return stream.compress(text) + stream.flush() + b''.join(skippable() for _ in range(random.randrange(3)))
+        pathlib.Path('t.csv').write_bytes(skippable() + b''.join(map(frame, [b'id\\n'] + [b'1\\n'] * 20)))"""
+            .formatted(seed));
+
+    assertThat(
+            warehouse.read(
+                Warehouse.scanAll(warehouse.files("csv", directory.resolve("t.csv")), null)))
+        .hasSize(20);
   }
 
   @Test

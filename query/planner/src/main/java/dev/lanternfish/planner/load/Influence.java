@@ -33,6 +33,10 @@ record Influence(Set<Trait> traits, Set<Pick> picks, Set<Integer> steps, int exa
     STORED_PATH,
     /** The clock, a date in a path, or whether a path comes before or after something. */
     TIME,
+    /** The transaction's time, finer than its date. */
+    NOW,
+    /** A test that a later {@link #NOW} lets more rows pass, other than one of a path alone. */
+    DUE,
     /** Another table or a subquery, which may have other rows in a later run. */
     LIST,
     /** A number or a time that is not the files', outside any question to a model. */

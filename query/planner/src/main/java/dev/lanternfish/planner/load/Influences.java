@@ -167,6 +167,9 @@ final class Influences {
     if (isTime(term) && (isClock || (all.has(Trait.PATH) && !all.has(Trait.CONTENT)))) {
       all = all.with(Trait.TIME);
     }
+    if (isClock && isTime(term) && !term.type().equals(SqlType.DATE) && !Terms.isVolatile(term)) {
+      all = all.with(Trait.NOW);
+    }
     return Trends.isQuantity(term) && !all.isOfFiles() ? all.with(Trait.BOUND) : all;
   }
 
@@ -203,6 +206,11 @@ final class Influences {
     if (call.function().equals("=")) {
       all = all.and(Picks.fromTheEnd(parts.getLast(), parts.getFirst()));
     }
+    if (call.function().matches("[<>]=?")
+        && (place.negated ? parts.getFirst() : parts.getLast()).has(Trait.NOW)
+        && (all.has(Trait.FIELD) || !all.has(Trait.PATH))) {
+      all = all.with(Trait.DUE);
+    }
     if (call.function().matches("[<>]=?") && all.has(Trait.PATH)) {
       all = all.with(Trait.TIME);
     }
@@ -219,6 +227,14 @@ final class Influences {
     boolean descends = call.function().startsWith(">");
     List<Term> terms = descends ? call.arguments().reversed() : call.arguments();
     List<Influence> sides = terms.stream().map(this::of).toList();
+    if (call.function().matches("[<>]=?")
+        && !place.negated
+        && !sides.stream().allMatch(Influence::isOfFiles)) {
+      sides =
+          List.of(
+              withoutHolding(terms.getFirst(), 1, sides.getFirst()),
+              withoutHolding(terms.getLast(), 0, sides.getLast()));
+    }
     if (call.function().equals("<>") || !sides.stream().allMatch(Influence::isOfFiles)) {
       // A rank or a difference picks by itself, but an extreme only where files must match it.
       return sides.stream()
@@ -241,6 +257,24 @@ final class Influences {
     End wins = rivalIsLess != place.negated ? End.LEAST : End.GREATEST;
     Influence pick = Picks.ofRanking(List.of(new Picks.Key(lesser.and(greater), wins)), false);
     return List.of(lesser, greater.and(pick));
+  }
+
+  /**
+   * {@code max(day) - day >= 1} holds the newest back, as {@code day < max(day)} does.
+   *
+   * @param helping the operand of a difference that passes the test by being great
+   */
+  private Influence withoutHolding(Term side, int helping, Influence whole) {
+    if (!(side instanceof Term.Call call
+        && call.function().equals("-")
+        && call.arguments().size() == 2)) {
+      return whole;
+    }
+    List<Influence> operands = parts(call);
+    Set<Pick> others = operands.get(1 - helping).picks();
+    return operands.get(helping).trend().equals(Influence.of(Trait.RISING))
+        ? whole.keepPicks(pick -> pick.end() == End.LEAST || others.contains(pick))
+        : whole;
   }
 
   /** The others are then rejected as duplicates, even if their paths chose the one to keep. */

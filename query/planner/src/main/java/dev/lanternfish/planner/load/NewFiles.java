@@ -58,6 +58,15 @@ public record NewFiles(
         statement, node -> node instanceof Rel.Scan scan && scan.source().equals(target));
   }
 
+  /** Whether a statement leaves out rows that are later than {@code now()}. */
+  public boolean rejectsLaterRows(Query statement) {
+    var influences = new Influences(this);
+    return influences
+        .ofRows(statement.rel())
+        .and(influences.of(statement.outputs()))
+        .has(Influence.Trait.DUE);
+  }
+
   public Query countRows(Set<String> tags) {
     Variable rows = new Variable("rows", SqlType.BIGINT);
     var count = new Rel.AggregateValue(rows, "count", List.of(), false, null, List.of());

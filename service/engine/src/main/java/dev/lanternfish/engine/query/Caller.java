@@ -132,6 +132,11 @@ public interface Caller extends Submitter {
     return false;
   }
 
+  /** Whether an earlier statement of its transaction has fixed {@code now()}. */
+  default boolean hasFixedClock() {
+    return false;
+  }
+
   /** Moves to the newest snapshot, unless it is fixed. False for a job, or a second time. */
   default boolean renewSnapshot() {
     return false;

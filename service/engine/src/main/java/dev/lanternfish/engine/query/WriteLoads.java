@@ -3,6 +3,8 @@ package dev.lanternfish.engine.query;
 import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
@@ -10,6 +12,7 @@ import dev.lanternfish.planner.load.AdmittedFiles;
 import dev.lanternfish.planner.load.NewFiles;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.tables.files.FileListing;
+import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.load.Load;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,15 +37,17 @@ public final class WriteLoads {
       }
       NewFiles files = describe(load.source(), write);
       marks.add(files::settleLimits);
+      boolean isJudgedByNow =
+          scope.caller().hasFixedClock() && files.rejectsLaterRows(write.query());
       var admitted =
           new AdmittedFiles(files.settleLimits(write.query()), files, query -> run(query, files));
       if (admitted.needsAnswers()) {
         // The write buys them, in a job's pieces and by its deadline.
         marks.add(query -> files.replace(query, FileListing::loadingNone));
-        decisions.add(() -> only(load, withFittingHeaders(files, admitted.find())));
+        decisions.add(() -> only(load, withFittingHeaders(files, admitted.find()), isJudgedByNow));
       } else {
         Set<String> tags = admitted.find();
-        Optional<Load> decided = only(load, tags);
+        Optional<Load> decided = only(load, tags, isJudgedByNow);
         decisions.add(() -> decided);
         Set<String> others = Sets.difference(files.tags(), tags);
         if (!others.isEmpty()) {
@@ -93,10 +98,21 @@ public final class WriteLoads {
     return tags;
   }
 
-  private Optional<Load> only(Load load, Set<String> tags) {
-    return Optional.of(load.only(file -> tags.contains(FileListing.tag(file))))
-        .filter(some -> !some.recordsNothing())
-        .map(this::complete);
+  private Optional<Load> only(Load load, Set<String> tags, boolean isJudgedByNow) {
+    Load used = load.only(file -> tags.contains(FileListing.tag(file)));
+    if (isJudgedByNow) {
+      used.source().files().forEach(this::requireEarlierThanNow);
+    }
+    return Optional.of(used).filter(some -> !some.recordsNothing()).map(this::complete);
+  }
+
+  private void requireEarlierThanNow(ScanSource.File file) {
+    if (Location.arrival(file).isAfter(scope.caller().now())) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "file \"%s\" has arrived since this transaction's now(), so a test against that could reject its rows for good: load it in the first statement, or test against clock_timestamp()"
+              .formatted(file.uri()));
+    }
   }
 
   /** That may take long, so a job does it only once. */

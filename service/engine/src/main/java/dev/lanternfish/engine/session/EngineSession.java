@@ -377,6 +377,11 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   @Override
+  public boolean hasFixedClock() {
+    return transaction.hasFixedClock();
+  }
+
+  @Override
   public boolean renewSnapshot() {
     return transaction.renewSnapshot();
   }

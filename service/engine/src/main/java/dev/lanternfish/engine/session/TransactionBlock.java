@@ -73,6 +73,9 @@ final class TransactionBlock {
 
   private boolean hasRun;
 
+  /** How many statements that can read {@code now()} have begun to run. */
+  private long clockReaders;
+
   TransactionBlock(Services services, Host host, String user, SessionSettings settings) {
     rerun = new Rerun(SessionMemory.OF_THIS_NODE.charge(user));
     snapshot =
@@ -144,6 +147,7 @@ final class TransactionBlock {
 
   void beginToRun(Statement statement) {
     hasRun = true;
+    clockReaders += statement instanceof TransactionStatement ? 0 : 1;
     rerun.begin(statement);
   }
 
@@ -175,11 +179,16 @@ final class TransactionBlock {
     return requireNonNull(started);
   }
 
-  /** See {@link Caller#renewSnapshot}. A statement on its own gets a new {@code now()} too. */
+  /** See {@link Caller#renewSnapshot}. The first statement gets a new {@code now()} too. */
   boolean renewSnapshot() {
     boolean renewed = snapshot.renew();
-    restarted |= renewed && status == Status.IDLE && !snapshot.isUsed();
+    restarted |= renewed && !hasFixedClock();
     return renewed;
+  }
+
+  /** See {@link Caller#hasFixedClock}. */
+  boolean hasFixedClock() {
+    return status == Status.IDLE ? snapshot.isUsed() : clockReaders > 1;
   }
 
   /** See {@link Caller#releaseSnapshot}. */
@@ -408,6 +417,7 @@ final class TransactionBlock {
     savepoints.startAfresh(settings);
     savepointFailure = null;
     hasRun = false;
+    clockReaders = 0;
     started = null;
     restarted = false;
     status = Status.IDLE;

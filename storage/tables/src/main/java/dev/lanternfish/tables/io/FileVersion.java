@@ -1,6 +1,7 @@
 package dev.lanternfish.tables.io;
 
 import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.common.hash.Hashing;
@@ -11,7 +12,11 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /**
  * Holds one reader to the version of a file that was found. On a disk, a new link, mode or owner
@@ -22,6 +27,7 @@ final class FileVersion {
   private static final long MAX_DIGESTED_BYTES = 64 << 20;
   private static final int MAX_DIGESTED_FILES = 1_000;
   private static final String DIGEST = " digest ";
+  private static final Pattern CHANGE_TIME = Pattern.compile("-?\\d+ (\\S+Z)");
 
   private final Location location;
   private final ScanSource.File found;
@@ -37,6 +43,14 @@ final class FileVersion {
     return files.size() <= MAX_DIGESTED_FILES
         && files.stream().allMatch(file -> file.tag() != null)
         && files.stream().mapToLong(ScanSource.File::bytes).sum() <= MAX_DIGESTED_BYTES;
+  }
+
+  /** On a disk a file's tag has the time of its inode's last change, which a rename moves too. */
+  static Instant arrival(ScanSource.File file) {
+    Matcher changed = CHANGE_TIME.matcher(requireNonNullElse(file.tag(), ""));
+    return changed.lookingAt()
+        ? Instant.parse(changed.group(1))
+        : Instant.EPOCH.plus(file.version(), ChronoUnit.MICROS);
   }
 
   static boolean hasDigest(ScanSource.File file) {

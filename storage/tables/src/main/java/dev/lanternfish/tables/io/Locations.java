@@ -10,6 +10,8 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.S3Store;
 import java.nio.file.Path;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -20,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 /** Finds the store that holds a path or URI. */
 public final class Locations implements AutoCloseable {
   private static final Pattern S3 = Pattern.compile("s3[an]?://([^/]+)/?(.*)", Pattern.DOTALL);
+  private static final Pattern SLASHES_AFTER_BUCKET = Pattern.compile("^(s3://[^/]+/)/+");
   private static final ObjectStore LOCAL = new DirectoryStore(Path.of("/"));
   private static final int CACHED_BUCKETS = 64;
 
@@ -90,6 +93,28 @@ public final class Locations implements AutoCloseable {
     return file.version() == 0 && file.tag() == null
         ? location
         : new Location(location.store(), location.key(), file);
+  }
+
+  /** A found file's URI without the slashes that start its key. Any other spelling is gone. */
+  public static String plain(String uri) {
+    return SLASHES_AFTER_BUCKET.matcher(uri).replaceFirst("$1");
+  }
+
+  /**
+   * Whether two URIs with the same {@link #plain} form name one file. MinIO ignores those slashes
+   * and Amazon does not, so the store is asked.
+   */
+  public boolean areOneFile(String uri, String other) {
+    return uri.equals(other)
+        || (stat(uri).orElse(null) instanceof ObjectStore.Listed one
+            && stat(other).orElse(null) instanceof ObjectStore.Listed two
+            && one.modified().equals(two.modified())
+            && Objects.equals(one.tag(), two.tag()));
+  }
+
+  private Optional<ObjectStore.Listed> stat(String uri) {
+    Location location = resolve(uri);
+    return location.store().stat(location.key());
   }
 
   /** Whether a file is among those of this store's tables, where no name is used twice. */

@@ -41,18 +41,18 @@ public record Load(ScanSource.Files source) {
   }
 
   /**
-   * @param replaced what the record says of those of the files that it has
+   * @param replaced what the record says of those of the files that it has, by their URIs
    */
   static Load of(
       ScanSource.Files found,
       Feed feed,
       String ownName,
       List<String> filled,
-      List<ScanSource.File> replaced) {
+      Map<String, ScanSource.File> replaced) {
     Map<String, String> notes = new HashMap<>(found.options());
     notes.put(OWN_NAME, ownName);
     notes.put(FILLED, new String(Json.write(filled), UTF_8));
-    replaced.forEach(then -> notes.put(REPLACES + then.uri(), new String(Json.write(then), UTF_8)));
+    replaced.forEach((uri, then) -> notes.put(REPLACES + uri, new String(Json.write(then), UTF_8)));
     return new Load(
             new ScanSource.Files(
                 found.name(), found.columns(), found.format(), found.files(), notes))

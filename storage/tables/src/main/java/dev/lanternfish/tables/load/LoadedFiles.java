@@ -8,6 +8,9 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import com.google.errorprone.annotations.Keep;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
@@ -53,9 +56,14 @@ public final class LoadedFiles {
     }
   }
 
-  /** A segment's files by URI, and its feeds by name. */
+  /**
+   * A segment's files by URI, and its feeds by name.
+   *
+   * @param respelled those of the files whose URI is not plain, by the plain one
+   */
   private record Content(
       Map<String, ScanSource.File> files,
+      ListMultimap<String, ScanSource.File> respelled,
       Map<String, Feed> feeds,
       Map<String, ScanSource.File> digested) {
     /** Of those with one name, the last counts. */
@@ -67,7 +75,18 @@ public final class LoadedFiles {
             oldestFirst.remove(feed.name());
             oldestFirst.put(feed.name(), feed);
           });
-      return new Content(byUri(files), oldestFirst, byUri(digested));
+      Map<String, ScanSource.File> all = byUri(files);
+      return new Content(
+          all,
+          Multimaps.index(
+              Maps.filterKeys(all, uri -> !uri.equals(Locations.plain(uri))).values(),
+              file -> Locations.plain(file.uri())),
+          oldestFirst,
+          byUri(digested));
+    }
+
+    Stream<ScanSource.File> spellingsOf(String plain) {
+      return Stream.concat(Stream.ofNullable(files.get(plain)), respelled.get(plain).stream());
     }
 
     private static Map<String, ScanSource.File> byUri(Stream<ScanSource.File> files) {
@@ -78,16 +97,23 @@ public final class LoadedFiles {
   /** What one version of a record says. */
   static final class Lookup {
     private final List<Content> newestFirst;
+    private final Locations locations;
 
-    private Lookup(List<Content> newestFirst) {
+    private Lookup(List<Content> newestFirst, Locations locations) {
       this.newestFirst = newestFirst;
+      this.locations = locations;
     }
 
-    /** The version that was loaded last. */
-    Optional<ScanSource.File> file(String uri) {
+    /** The version that was loaded last, under any spelling of its path. */
+    Optional<ScanSource.File> file(ScanSource.File now) {
+      String plain = Locations.plain(now.uri());
       return newestFirst.stream()
-          .map(each -> each.files.get(uri))
-          .filter(Objects::nonNull)
+          .map(
+              each ->
+                  each.spellingsOf(plain)
+                      .filter(then -> locations.areOneFile(then.uri(), now.uri()))
+                      .max(Comparator.comparingLong(ScanSource.File::version)))
+          .flatMap(Optional::stream)
           .findFirst();
     }
 
@@ -105,7 +131,7 @@ public final class LoadedFiles {
     }
 
     boolean isInDoubt(Location at, ScanSource.File now) {
-      return file(now.uri()).filter(then -> at.isInDoubt(withDigest(then), now)).isPresent();
+      return file(now).filter(then -> at.isInDoubt(withDigest(then), now)).isPresent();
     }
 
     private Optional<ScanSource.File> digested(String uri) {
@@ -150,7 +176,7 @@ public final class LoadedFiles {
 
     /** Whether another write has loaded a file since this load chose it. */
     boolean hasOvertaken(Load load, ScanSource.File chosen) {
-      return !file(chosen.uri()).equals(load.replaced(chosen.uri()));
+      return !file(chosen).equals(load.replaced(chosen.uri()));
     }
 
     Optional<String> findOvertaken(Load load) {
@@ -189,7 +215,8 @@ public final class LoadedFiles {
     Content oldest = Content.of(Stream.empty(), record.feeds().stream(), Stream.empty());
     return new Lookup(
         Stream.concat(record.segments().reversed().stream().map(this::read), Stream.of(oldest))
-            .toList());
+            .toList(),
+        locations);
   }
 
   /**

@@ -11,7 +11,9 @@ import dev.lanternfish.tables.files.TextScanner;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.text.TextOptions;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Chooses the files of calls with {@code only_new}. Thread-safe; methods block. */
@@ -69,7 +71,7 @@ public final class Loads {
                     anyInDoubt.set(true);
                   }
                   return loaded
-                      .file(now.uri())
+                      .file(now)
                       .map(then -> isReloaded(at, loaded.withDigest(then), now, onChange))
                       .orElse(true);
                 });
@@ -132,12 +134,10 @@ public final class Loads {
             filled);
     Feed earlier = choice.earlier();
     ScanSource.Files found = describer.describe(call, files, earlier);
+    Map<String, ScanSource.File> replaced = new HashMap<>();
+    found.files().forEach(now -> loaded.file(now).ifPresent(then -> replaced.put(now.uri(), then)));
     return Load.of(
-        found,
-        earlier.after(found, choice.name()),
-        FeedNames.own(call, uri),
-        filled,
-        found.files().stream().flatMap(file -> loaded.file(file.uri()).stream()).toList());
+        found, earlier.after(found, choice.name()), FeedNames.own(call, uri), filled, replaced);
   }
 
   private boolean isReloaded(

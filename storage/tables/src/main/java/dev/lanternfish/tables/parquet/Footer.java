@@ -36,6 +36,11 @@ public record Footer(
 
   static Footer of(ParquetMetadata metadata, Optional<Checksums> checksums) throws IOException {
     if (checksums.isEmpty()) {
+      // pyarrow gives a table without columns such a row group, which Trino's reader refuses.
+      metadata
+          .getParquetMetadata()
+          .getRow_groups()
+          .removeIf(group -> group.getColumns().isEmpty() && group.getNum_rows() == 0);
       FalseBounds.removeFrom(metadata);
     }
     MessageType schema = metadata.getFileMetaData().getSchema();

@@ -40,10 +40,10 @@ public final class Unpacking {
 
   private static final String ZIP = "PK\3\4";
   private static final String GZIP = "\u001F\u008B";
-  private static final String ZSTD = "(\u00B5/\u00FD";
   private static final String XZ = "\u00FD7zXZ\0";
   private static final Pattern WORKBOOK =
       start(ZIP + ".{26}(\\[Content_Types]|_rels/|docProps/|xl/)");
+  private static final Pattern ZSTD = start("\\x28\\xB5\\x2F\\xFD|[\\x50-\\x5F]\\x2A\\x4D\\x18");
   private static final Pattern BZIP2 = start("BZh\\d1AY&SY");
   private static final Map<String, Pattern> OTHER_FORMATS =
       Map.of(
@@ -74,8 +74,8 @@ public final class Unpacking {
     return !head.startsWith(ZIP)
         && !head.startsWith("\u00FF\u00FE")
         && !head.startsWith("\u00FE\u00FF")
-        && Stream.of(GZIP, ZSTD, XZ).noneMatch(head::startsWith)
-        && !BZIP2.matcher(head).lookingAt();
+        && Stream.of(GZIP, XZ).noneMatch(head::startsWith)
+        && Stream.of(ZSTD, BZIP2).noneMatch(mark -> mark.matcher(head).lookingAt());
   }
 
   private static String head(InputStream input) throws IOException {
@@ -149,7 +149,7 @@ public final class Unpacking {
     if (head.startsWith(GZIP)) {
       return new GzipCompressorInputStream(input, true);
     }
-    if (head.startsWith(ZSTD)) {
+    if (ZSTD.matcher(head).lookingAt()) {
       return new ZstdText(input);
     }
     if (head.startsWith(XZ)) {

@@ -6,13 +6,18 @@ import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import org.apache.commons.io.IOUtils;
 
 /**
- * The next frames of Zstandard (RFC 8878) that have the same long window, or none. It passes on all
- * that it cannot parse, for the decoder to judge.
+ * The next frames of Zstandard (RFC 8878) that have the same long window, or none. It drops
+ * skippable frames, and passes on all that it cannot parse, for the decoder to judge.
  */
 final class ZstdFrames extends InputStream {
   private static final int MAGIC = 0xFD2FB528;
+
+  /** Its last four bits may be any. */
+  private static final int SKIPPABLE = 0x184D2A50;
+
   private static final int MOST_HEADER_BYTES = 18;
   private static final int BLOCK_HEADER_BYTES = 3;
   private static final int BLOCK_OF_ONE_BYTE = 1;
@@ -50,9 +55,14 @@ final class ZstdFrames extends InputStream {
   private Header header(long windowIfUnknown) throws IOException {
     ByteBuffer head = peek(MOST_HEADER_BYTES);
     int magic = head.getInt();
+    while ((magic & ~0xF) == SKIPPABLE) {
+      IOUtils.skipFully(input, 2 * Integer.BYTES + Integer.toUnsignedLong(head.getInt()));
+      head = peek(MOST_HEADER_BYTES);
+      magic = head.getInt();
+    }
     if (magic != MAGIC) {
       // The decoder takes the last one to three bytes of a file for its end.
-      if ((byte) magic == (byte) MAGIC) {
+      if ((byte) magic == (byte) MAGIC || (byte) (magic & ~0xF) == (byte) SKIPPABLE) {
         throw new EOFException("a frame of Zstandard is cut short");
       }
       return new Header(Long.MAX_VALUE, windowIfUnknown, false);

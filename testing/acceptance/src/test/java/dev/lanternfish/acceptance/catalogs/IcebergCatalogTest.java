@@ -21,6 +21,7 @@ import dev.lanternfish.store.Minio;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -697,6 +698,31 @@ class IcebergCatalogTest {
         "SELECT array_agg(n ORDER BY n) FROM lake.support.shops TABLESAMPLE BERNOULLI (10) REPEATABLE (1) GROUP BY shop";
 
     assertThat(admin.rows(drawn)).hasSize(2).doesNotHaveDuplicates();
+  }
+
+  @Test
+  void aFirstLoadUnderRepeatableReadSeesATableAsItIsAfterTheListing() throws Exception {
+    lake.python("make('support.joined', {'id': [1]})");
+    Path drop = Files.createDirectories(files.resolve("drop"));
+    Files.writeString(drop.resolve("1.csv"), "id\n1");
+    admin.run("CREATE TABLE loaded (id int)");
+    String load =
+        "INSERT INTO loaded SELECT id FROM lake.support.joined JOIN read_csv(%s, only_new => true) USING (id)"
+            .formatted(Sql.literal(drop));
+    try (var connection = cluster.nodes().connect(0);
+        var statement = connection.prepareStatement(load)) {
+      connection.setAutoCommit(false);
+      connection.setTransactionIsolation(Connection.TRANSACTION_REPEATABLE_READ);
+      try (var begin = connection.createStatement()) {
+        begin.execute("SET LOCAL statement_timeout = 0");
+      }
+      // Describing it takes the first look at the table.
+      assertThat(statement.getParameterMetaData().getParameterCount()).isZero();
+      lake.python("lake.load_table('support.joined').append(pa.table({'id': [2]}))");
+      Files.writeString(drop.resolve("2.csv"), "id\n2");
+
+      assertThat(statement.executeUpdate()).isEqualTo(2);
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.base.Splitter;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -332,6 +333,38 @@ class FilteredLoadsTest {
     arrive("op=del/shop=1/a.csv", "id\n1");
     run(statement);
     assertThat(load("")).containsExactly(1);
+  }
+
+  @Test
+  @KnownBug("Z4303")
+  void aBatchThatOneClauseKeepsOutByAConstantLoadsLater() throws Exception {
+    assertThat(afterUpsertWithout("batch", "open")).containsExactly(1);
+  }
+
+  @Test
+  void theSameStatementDoesNotReplayAKindOfChange() throws Exception {
+    assertThat(afterUpsertWithout("op", "update")).isEmpty();
+  }
+
+  private List<Integer> afterUpsertWithout(String column, String value) throws Exception {
+    arrive(column + "=" + value + "/a.csv", "id\n1");
+    run(
+        "MERGE INTO t USING n ON t.id = n.id WHEN MATCHED THEN UPDATE SET id = n.id WHEN NOT MATCHED AND %s <> '%s' THEN INSERT VALUES (n.id)"
+            .formatted(column, value));
+    return load("");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "(SELECT * FROM n WHERE day <> 1) n ON t.id = n.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED",
+        "n ON t.id = n.id WHEN MATCHED AND day <> 1 THEN DELETE WHEN NOT MATCHED AND day <> 1",
+        "n ON t.id = n.id WHEN NOT MATCHED AND day <> 1"
+      })
+  void aConstantThatKeepsAFileOutOfAllClausesLeavesItNew(String start) throws Exception {
+    arriveDays(1, 2);
+    run("MERGE INTO t USING " + start + " THEN INSERT VALUES (n.id)");
+    assertThat(load("")).containsExactly(1, 2);
   }
 
   @Test

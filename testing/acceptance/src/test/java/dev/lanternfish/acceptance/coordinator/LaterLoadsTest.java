@@ -4,6 +4,7 @@ import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Splitter;
 import dev.lanternfish.acceptance.TestCluster;
@@ -13,6 +14,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -534,7 +536,7 @@ class LaterLoadsTest {
                 .formatted(
                     Sql.literal(drop.resolve("other")),
                     call("json", "new", ""),
-                    how.startsWith("BEGIN") ? "true" : "since <= now()"));
+                    how.startsWith("BEGIN;") ? "true" : "since <= now()"));
     int files = 40;
     var producer =
         new FutureTask<>(
@@ -558,6 +560,92 @@ class LaterLoadsTest {
 
     assertThat(producer.get()).isTrue();
     assertThat(stored("id").split(" ")).hasSize(files).doesNotHaveDuplicates();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT id FROM @ WHERE since <= now()",
+        "INSERT INTO t SELECT id FROM @ JOIN (SELECT id FROM bound WHERE since <= now()) b USING (id)",
+        "WITH clock AS (SELECT now() AS upto) INSERT INTO t SELECT id FROM @, clock WHERE since <= upto",
+        "INSERT INTO t SELECT min(id) FILTER (WHERE since <= now()) FROM @ GROUP BY id",
+        "MERGE INTO t USING @ n ON t.id = n.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED AND since <= now() THEN INSERT VALUES (n.id)"
+      })
+  void aFileThatArrivedSinceBeginIsNotJudgedByItsTime(String shape) throws Exception {
+    String statement = shape.replace("@", call("json", "", ""));
+    sql.run("CREATE TABLE bound (id bigint, since timestamptz)");
+    deliverNow(1, "1");
+    sql.run("BEGIN; SELECT FROM bound; " + statement + "; COMMIT");
+
+    sql.run("BEGIN; SELECT FROM bound");
+    deliverNow(2, "2");
+    assertFails(sql, statement, "40001").hasMessageContaining("now()");
+    sql.run("ROLLBACK");
+
+    sql.run("BEGIN");
+    deliverNow(3, "3");
+    sql.run(statement);
+    sql.run("COMMIT");
+    assertThat(stored("id")).isEqualTo("1 2 3");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id > 0",
+        "since > now() - interval '7 days'",
+        "now() - since < interval '7 days'",
+        "since < current_date + 2",
+        "since <= clock_timestamp()",
+        "day < now()"
+      })
+  void aLoadThatTheTimeOfBeginCannotHarmTakesLaterFiles(String test) throws Exception {
+    sql.run("CREATE TABLE bound (id bigint, since timestamptz)");
+    sql.run("BEGIN; SELECT FROM bound");
+    deliverNow(1, "day=2020-01-01/1");
+    sql.run(load("id, now()", "json", "") + " WHERE " + test);
+    assertThat(stored("body::timestamptz = now()")).isEqualTo("true");
+    sql.run("COMMIT");
+  }
+
+  @Test
+  @KnownBug("Z4302")
+  void aFileWhoseFolderArrivedSinceBeginLosesNoRow() throws Exception {
+    String statement = load("id", "json", "") + " JOIN bound USING (id) WHERE since <= now()";
+    sql.run("CREATE TABLE bound (id bigint, since timestamptz)");
+    arrive(".draft/1", "{'id': 1}");
+    sql.run("BEGIN; SELECT FROM bound");
+    try (Sql other = cluster.connect()) {
+      other.run("INSERT INTO bound VALUES (1, now())");
+    }
+    Files.move(drop.resolve(".draft"), drop.resolve("done"));
+    try {
+      sql.run(statement + "; COMMIT");
+    } catch (SQLException refused) {
+      assertThat(refused.getSQLState()).isEqualTo("40001");
+      sql.run("ROLLBACK");
+    }
+    sql.run(statement);
+    assertThat(stored("id")).isEqualTo("1");
+  }
+
+  /** Commits a row of this moment, and then delivers a file with it. */
+  private void deliverNow(int id, String name) throws Exception {
+    try (Sql other = cluster.connect()) {
+      String since =
+          other
+              .rows("INSERT INTO bound VALUES (" + id + ", now()) RETURNING since::text")
+              .getFirst()
+              .getFirst();
+      // A file's times may lag by a tick of the kernel.
+      Instant written = Instant.now();
+      await()
+          .until(
+              () -> {
+                arrive(name, "{'id': %d, 'since': '%s'}".formatted(id, since));
+                return Files.getLastModifiedTime(drop.resolve(name)).toInstant().isAfter(written);
+              });
+    }
   }
 
   @ParameterizedTest

@@ -18,6 +18,7 @@ import java.sql.SQLException;
 import java.sql.Types;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -226,6 +227,25 @@ class OnlyNewTest {
       assertThat(file.hasSameContent(loaded, file.file())).isTrue();
       assertThat(file.hasSameContent(loaded, upload.apply("id\n2"))).isFalse();
     }
+  }
+
+  @Test
+  void aParquetFileWithoutColumnsHasNoRows() throws Exception {
+    // What pyarrow writes for an empty table, less the notes in its footer.
+    Files.write(
+        drop.resolve("empty.parquet"),
+        HexFormat.of()
+            .parseHex(
+                "504152311504191c35001806736368656d611500001600191c190c160016002600160000002100000050415231"));
+    String call = "read_parquet(" + Sql.literal(drop);
+    String load = "INSERT INTO t SELECT id FROM " + call + ", only_new => true)";
+    sql.run(load);
+    assertThat(sql.number("SELECT count(*) FROM " + call + ")")).isZero();
+    sql.run("COPY (SELECT 1 AS id) TO " + Sql.literal(drop.resolve("full.parquet")));
+    sql.run(load);
+    sql.run(load);
+    assertThat(ids("t")).isEqualTo("1");
+    assertThat(sql.number("SELECT count(*) FROM " + call + ")")).isOne();
   }
 
   @Test

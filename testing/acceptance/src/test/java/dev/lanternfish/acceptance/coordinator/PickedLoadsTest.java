@@ -112,6 +112,9 @@ class PickedLoadsTest {
         "filename = (SELECT max(filename) FROM n WHERE day IN (SELECT min(day) FROM n))",
         "filename = (SELECT filename FROM n WHERE day NOT IN (SELECT max(day) FROM n) LIMIT 1)",
         "day = (SELECT min(day) FROM n) AND day < (SELECT max(day) FROM n)",
+        "day = (SELECT min(day) FROM n) AND (SELECT max(day) FROM n) - day >= 1",
+        "day = (SELECT min(day) FROM n) AND day - (SELECT max(day) FROM n) < 0",
+        "day = (SELECT min(day) FROM n HAVING max(day) - min(day) > 0)",
         "day = (SELECT min(day) FROM n WHERE day <> (SELECT max(day) FROM n))"
       })
   void whatBreaksTiesOrHoldsBackLosesNoBacklog(String pick) throws Exception {
@@ -148,9 +151,29 @@ class PickedLoadsTest {
 
   @Test
   @KnownBug("Z4145")
-  void theNewestDayMayBeHeldBackByADifference() throws Exception {
+  void theNewestDayMayBeHeldBackByExists() throws Exception {
     whatBreaksTiesOrHoldsBackLosesNoBacklog(
-        "day = (SELECT min(day) FROM n) AND (SELECT max(day) FROM n) - day >= 1");
+        "day = (SELECT min(day) FROM n) AND EXISTS (SELECT FROM n later WHERE later.day > n.day)");
+  }
+
+  @Test
+  @KnownBug("Z4301")
+  void aQueueByPriorityIsWorkedThrough() throws Exception {
+    assertThat(loadTwiceByTheGreatest("priority")).containsExactly(1, 2);
+  }
+
+  @Test
+  void theSameStatementNeverGoesBackToAnOlderVersion() throws Exception {
+    assertThat(loadTwiceByTheGreatest("version")).containsExactly(2);
+  }
+
+  private List<Integer> loadTwiceByTheGreatest(String column) throws Exception {
+    startAfresh();
+    arrive(column + "=1", 1);
+    arrive(column + "=2", 2);
+    String pick = "filename = (SELECT filename FROM n ORDER BY " + column + " DESC LIMIT 1)";
+    load(pick);
+    return load(pick);
   }
 
   @Test
@@ -181,6 +204,8 @@ class PickedLoadsTest {
         "filename = (SELECT filename FROM n ORDER BY id / 3 DESC, day LIMIT 1)",
         "(SELECT *, row_number() OVER (ORDER BY day) r, count(*) OVER () c FROM n) x WHERE r = c",
         "(SELECT *, row_number() OVER (ORDER BY day) r, count(*) OVER () c FROM n) x WHERE c - r < 1",
+        "day = (SELECT min(day) FROM n) OR (SELECT max(day) FROM n) - day < 1",
+        "day = (SELECT min(day) FROM n) OR NOT (SELECT max(day) FROM n) - day >= 1",
         "day IN ((SELECT min(day) FROM n), (SELECT max(day) FROM n))",
         "day = (SELECT avg(day) FROM n) OR day < (SELECT avg(day) FROM n)"
       })
