@@ -1,14 +1,17 @@
 # Z3147. A gateway that drops pictures is not found if it bills a long template
 Status: open
 Found by: an independent tester (a model), on the fixes of batches, stored answers and replies
-Test: `DoubtfulAnswersTest.aBlindGatewayIsFoundThoughItsTemplateIsAsDearAsAPicture`
+Test: `DoubtfulAnswersTest.aBlindGatewayWithADearTemplateIsFoundUnderALimit`; for the fixed part, the tests named `aBlindGatewayIsFoundThough...`
 
 The check of [Z2150](Z2150-dropped-attachment-is-answered.md) started only if a reply billed about its text. With 70 more tokens there was no probe, and 600 wrong answers were committed, as in 0.4.0.
 
-**Fixed in part.** It now starts if a reply reports no usage, or bills less than half the usual for its files: 127 tokens for the smallest picture, and 750 for a page. The probes' bills are compared with that of a probe without a file, so the template cancels out. Any answer with the word NONE counts as the same. Three tests named `aBlindGatewayIsFoundThough...` pass. At first a fixed, tiny count of tokens passed for a bill and convicted a gateway, which Z2106's script showed. Such a count is now ignored.
+**Fixed in part.** A statement with no LIMIT, budget or daily limit now checks every gateway, whatever it bills. Templates of 1,000 and 30,000 tokens went unnoticed before, and are now found. Other statements check only if a reply reports no usage, or bills less than half the usual for its files: 127 tokens for the smallest picture, and 750 for a page. The probes' bills are compared with that of a probe without a file, so the template cancels out. Any answer with the word NONE counts as the same. A fixed, tiny count of tokens is ignored, since it once passed for a bill and convicted a gateway.
 
-**Open.** A longer template, recordings, and a model that varies its answers without that word. One reply cannot tell a long template from a picture, so only probing every gateway would find it.
+**Cost.** A sound gateway gets one probe from each worker every ten minutes, for pictures and for PDFs each, or up to three if the model misreads the first. Answers are held until then, and are lost if the statement ends meanwhile. No real model was tried.
 
-**Tried and undone.** With every gateway probed, the test passed. But sound gateways were then billed for probes too: in `aJobWithADeadlineUsesTheFlexTierButNoBatch` they added 22% to the bill, at the standard tier. It brings [Z3324](Z3324-check-of-sight-costs-answers.md) to every gateway.
+**Tried and undone.** The first try probed under every statement, and at the standard tier. It added 22% to the bill of `aJobWithADeadlineUsesTheFlexTierButNoBatch`, and brought [Z3324](Z3324-check-of-sight-costs-answers.md) to every gateway. Probes now go in the flex tier if the rows did. A check that no bill gave cause for is skipped if a pool passes the gateway over, or if the probe is over the token limit, so it buys no answer twice and holds none for ever.
 
-**No whole fix is possible.** Under `LIMIT 1` or `max_model_calls = 1` a statement may make one call. A sound gateway that bills 1,000 tokens for the picture, and a blind one that bills them for its template, can answer it with the same bytes. The first statement must succeed and the second must fail. Probing only statements that have room would narrow the bug, at that cost to all of them.
+**Open.**
+- *Under a LIMIT or a budget.* With `LIMIT 1` or `max_model_calls = 1` a statement may make one call. A sound gateway that bills 1,000 tokens for the picture, and a blind one that bills them for its template, can answer it with the same bytes. The first statement must succeed and the second must fail. A larger budget is no different, since the rows may need all of it.
+- *A model that guesses.* Three different wrong words at equal bills can come from a blind model, or from a weak one behind a gateway that counts only text.
+- *Recordings.* They are not checked. That needs probes with speech, and a real model to try them on: one that calls a tone no recording would be refused for good.

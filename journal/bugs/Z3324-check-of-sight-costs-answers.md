@@ -9,4 +9,4 @@ The fix of [Z2150](Z2150-dropped-attachment-is-answered.md) did three kinds of h
 - **Mended.** A model that could not read the probes was rejected. It is now trusted if its answer or its bill differs from that of a probe with no file (`aModelThatGetsTheProbesAndCannotReadThemIsTrusted`). No real model was tried.
 - **Open.** The probes count toward `max_model_calls`, so a budget of one call a row fails. Within that budget a blind gateway cannot be told from this one. Leaving the probes out would break the budget at the gateway, and skipping them would bring the wrong answers back.
 
-The fix of [Z3147](Z3147-long-template-hides-a-blind-gateway.md) brings the probes, and so the open part, to gateways that report no usage or bill little for a file. No tester has tried these changes.
+The fix of [Z3147](Z3147-long-template-hides-a-blind-gateway.md) brings the probes, and so the open part, to gateways that report no usage or bill little for a file. Other gateways are probed only where no LIMIT or budget counts the calls. No tester has tried these changes.

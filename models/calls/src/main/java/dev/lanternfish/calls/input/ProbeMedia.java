@@ -74,8 +74,14 @@ public final class ProbeMedia {
   /** One of two pictures or pages that any model which gets them tells apart. */
   public static Attachment oneOfTwo(MediaType type, boolean second) {
     return type == MediaType.PDF
-        ? new Attachment(MediaType.PDF, pdf(0, second ? "RIVER" : "APPLE"))
+        ? new Attachment(MediaType.PDF, pdf(0, wordOn(type, second)))
         : new Attachment(MediaType.PNG, png(0, printed(second ? HOT : ICE)));
+  }
+
+  /** What {@link #oneOfTwo} has printed on it. */
+  public static String wordOn(MediaType type, boolean second) {
+    return (type == MediaType.PDF ? List.of("APPLE", "RIVER") : List.of("ICE", "HOT"))
+        .get(second ? 1 : 0);
   }
 
   public static MediaTokens tokens(MediaType type, int bytes) {

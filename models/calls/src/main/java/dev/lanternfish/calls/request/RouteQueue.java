@@ -319,7 +319,7 @@ final class RouteQueue
       accept.run();
     } else if (call.state == Call.State.SENT) {
       setAside(call);
-      sight.hold(call, group, accept);
+      sight.hold(call, group, usage, accept);
     }
   }
 
@@ -465,19 +465,22 @@ final class RouteQueue
     if (now - lastSentAt < SLOW_PACE && isShutOut(now)) {
       return null;
     }
+    boolean flex = usesFlex() && !flexBackoff.isGivenUp(now);
     if (isProbeDue(now)) {
       int bytes = monitor.breaker.isOpen() ? 0 : attribution.controlBytes(now);
       CallGroup probe =
           sight.isProbeDue(now) && !sight.needsControl()
-              ? sight.nextProbe()
+              ? sight.nextProbe(flex)
               : probes.next(bytes, site.standing().awaitsValue());
       if (sender.weight(probe.load()) <= heaviest) {
         return probe;
       }
+      if (sight.isProbeDue(now)) {
+        site.loop().execute(sight::skipRoutine);
+      }
     }
     boolean paused =
         !inUse || monitor.breaker.isOpen() || tally().isInDoubt() || !site.host().mayBuy();
-    boolean flex = usesFlex() && !flexBackoff.isGivenUp(now);
     CallGroup group = paused || (flex && flexBackoff.holds(now)) ? null : rows.next(now, heaviest);
     if (group != null) {
       group.flex = flex && group.calls.stream().allMatch(call -> call.flexTriesLeft > 0);

@@ -20,21 +20,21 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds a gateway that drops pictures or PDFs, and answers about the text alone. A reply that bills
- * little more than the text proves nothing, since some gateways count just that. So its value is
- * held while the model is asked about one file, another, and none. The statement fails if no answer
- * or bill differs.
+ * Finds a gateway that drops pictures or PDFs, and answers about the text alone. One bill proves
+ * nothing, since some gateways count only text, and others add a long template. So values are held
+ * while the model is asked about one file, another, and none. The statement fails if no answer or
+ * bill differs. Under a LIMIT or a budget, only a bill that lacks the file is worth the probes.
  */
 final class SightCheck {
   private static final long TRUSTED_FOR = MINUTES.toNanos(10);
   private static final long PAUSE_AFTER_A_FAULT = SECONDS.toNanos(1);
   private static final int MOST_FAULTS = 5;
   private static final int LEAST_FILE_TOKENS = 32;
-  private static final Pattern NO_FILE = Pattern.compile("(?i)\\bNONE\\b");
   private static final byte[] TEXT =
       ("One file should be attached to this message. It is a picture, or a document of one page."
               + " Read it, and reply with the word that is printed on it. If no file is"
@@ -42,11 +42,18 @@ final class SightCheck {
               + " Do not guess, and do not explain. Reply with one word, in capital letters.")
           .getBytes(UTF_8);
 
-  private record Held(MediaType family, Runnable accept) {}
+  /**
+   * @param routine whether its bill gave no cause for doubt
+   */
+  private record Held(MediaType family, boolean routine, Runnable accept) {}
 
   private record Sight(String answer, TokenUsage usage) {
+    boolean says(String word) {
+      return Pattern.compile("(?i)\\b" + word + "\\b").matcher(answer).find();
+    }
+
     boolean deniesFile() {
-      return NO_FILE.matcher(answer).find();
+      return says("NONE");
     }
 
     boolean differsFrom(Sight other) {
@@ -65,6 +72,10 @@ final class SightCheck {
   private boolean open;
   private boolean faulted;
   private int faultsAmongAnswers;
+
+  /** Whether that tier has answered the held rows, and every probe since. */
+  private boolean flexWorks;
+
   private long notBefore = Long.MIN_VALUE;
   private MediaType tested = MediaType.PNG;
 
@@ -82,7 +93,7 @@ final class SightCheck {
   boolean doubts(CallGroup group, TokenUsage usage) {
     return group.attached != null
         && !group.attached.size().firstType().isAudio()
-        && mayBillOnlyText(group, usage)
+        && (site.account().isUnbounded() || mayBillOnlyText(group, usage))
         && site.loop().nanos() >= remote.seesUntil.getOrDefault(familyOf(group), Long.MIN_VALUE);
   }
 
@@ -100,8 +111,9 @@ final class SightCheck {
         : MediaType.PNG;
   }
 
-  void hold(Call call, CallGroup group, Runnable accept) {
-    held.put(call, new Held(familyOf(group), accept));
+  void hold(Call call, CallGroup group, TokenUsage usage, Runnable accept) {
+    flexWorks = group.flex && (flexWorks || held.isEmpty());
+    held.put(call, new Held(familyOf(group), !mayBillOnlyText(group, usage), accept));
   }
 
   void forget(Call call) {
@@ -112,8 +124,14 @@ final class SightCheck {
     return held.isEmpty();
   }
 
-  /** The gateway cannot be checked for now, so the held values go unused. */
+  /** No probe can be sent for now, and a routine check is worth no second purchase or long wait. */
+  void skipRoutine() {
+    release(Held::routine);
+  }
+
+  /** The gateway cannot be checked for now, so the values in doubt go unused. */
   void giveUp(Consumer<Call> askAgain) {
+    skipRoutine();
     while (!held.isEmpty()) {
       Call call = held.pollFirstEntry().getKey();
       if (call.isWanted()) {
@@ -133,7 +151,7 @@ final class SightCheck {
     return faulted;
   }
 
-  CallGroup nextProbe() {
+  CallGroup nextProbe(boolean mayUseFlex) {
     tested = sights.isEmpty() ? held.firstEntry().getValue().family() : tested;
     var content =
         new CallGroup.Content(
@@ -147,6 +165,7 @@ final class SightCheck {
             new Input.Size(TEXT.length, 0, ProbeMedia.tokens(tested, 0), tested),
             true,
             _ -> content);
+    probe.flex = mayUseFlex && flexWorks;
     return probe;
   }
 
@@ -166,6 +185,7 @@ final class SightCheck {
     if (owns(group)) {
       open = false;
       faulted = true;
+      flexWorks = false;
       notBefore = site.loop().nanos() + PAUSE_AFTER_A_FAULT;
     }
   }
@@ -180,12 +200,16 @@ final class SightCheck {
   }
 
   void replied(Outcome outcome) {
-    faulted = outcome instanceof Outcome.Transient;
+    boolean flex = requireNonNull(probe).flex;
+    faulted = outcome instanceof Outcome.Transient || outcome instanceof Outcome.Oversized;
     switch (outcome) {
       case Outcome.Transient _, Outcome.Throttled _, Outcome.Oversized _, Outcome.Reworded _ -> {}
       case Outcome.Answered answered
-          when answered.results().getFirst() instanceof Result.Value(byte[] answer) ->
-          compare(new Sight(new String(answer, UTF_8), answered.usage()));
+          when answered.results().getFirst() instanceof Result.Value(byte[] answer) -> {
+        flexWorks = flex;
+        compare(new Sight(new String(answer, UTF_8), answered.usage()));
+      }
+      case Outcome _ when flex -> {}
       default -> trust();
     }
   }
@@ -194,7 +218,8 @@ final class SightCheck {
     sights.add(sight);
     faultsAmongAnswers = 0;
     // With no bill to go by, only the model's own word convicts.
-    if (sight.differsFrom(sights.getFirst())
+    if (sights.getFirst().says(ProbeMedia.wordOn(tested, false))
+        || sight.differsFrom(sights.getFirst())
         || !(coversProbesText(sight.usage()) || sight.deniesFile())) {
       trust();
     } else if (sights.size() < 3) {
@@ -225,8 +250,12 @@ final class SightCheck {
     sights.clear();
     faultsAmongAnswers = 0;
     remote.seesUntil.put(tested, site.loop().nanos() + TRUSTED_FOR);
-    List<Held> cleared = held.values().stream().filter(each -> each.family() == tested).toList();
-    held.values().removeIf(each -> each.family() == tested);
+    release(each -> each.family() == tested);
+  }
+
+  private void release(Predicate<Held> which) {
+    List<Held> cleared = held.values().stream().filter(which).toList();
+    held.values().removeIf(which);
     cleared.forEach(each -> each.accept().run());
   }
 }

@@ -111,6 +111,11 @@ public final class Account {
     return underLimit;
   }
 
+  /** Whether no LIMIT, budget or daily limit counts the statement's calls. */
+  public boolean isUnbounded() {
+    return !underLimit && ceiling == null;
+  }
+
   /** Whether any cost limit binds the statement. */
   public boolean isCostLimited() {
     return costLimited;

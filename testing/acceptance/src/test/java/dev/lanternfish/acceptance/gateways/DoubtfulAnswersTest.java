@@ -28,6 +28,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Models that mix packed rows up, and gateways that change the model behind a name. */
 class DoubtfulAnswersTest {
@@ -178,10 +179,73 @@ class DoubtfulAnswersTest {
     assertFoundBlind(request -> billingText(request, "NONE", 100));
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 30_000})
+  void aBlindGatewayIsFoundThoughItsTemplateIsAsDearAsAPicture(int template) throws Exception {
+    assertFoundBlind(request -> billingText(request, "NONE", template));
+  }
+
   @Test
   @KnownBug("Z3147")
-  void aBlindGatewayIsFoundThoughItsTemplateIsAsDearAsAPicture() throws Exception {
-    assertFoundBlind(request -> billingText(request, "NONE", 1000));
+  void aBlindGatewayWithADearTemplateIsFoundUnderALimit() throws Exception {
+    try (var blind = new ScriptedGateway(request -> billingText(request, "NONE", 1000))) {
+      defineAt(blind);
+      assertThatThrownBy(() -> sql.run(aboutPictures(5) + " LIMIT 1"))
+          .hasMessageContaining("does not see");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"max_model_calls = 20,''", "max_model_tokens = 9000000,''", "model_hedging = off,LIMIT 20"})
+  void aGatewayThatBillsForFilesIsNotProbedUnderABudgetOrALimit(String setting, String limit)
+      throws Exception {
+    define("temperature = 0");
+    sql.run("SET " + setting);
+    assertThat(sql.rows(aboutPictures(limit.isEmpty() ? 20 : 50) + " " + limit)).hasSize(20);
+    assertThat(gateway.client().stats().arrivals).isEqualTo(20);
+  }
+
+  @Test
+  void aModelThatReadsTheFirstProbeOfSightGetsNoOther() throws Exception {
+    var arrivals = new AtomicInteger();
+    try (var sound =
+        new ScriptedGateway(
+            request -> {
+              arrivals.incrementAndGet();
+              return billingText(request, isProbeOfSight(request) ? "Ice." : "a scan", 1000);
+            })) {
+      defineAt(sound);
+      sql.run(aboutPictures(1));
+      assertThat(arrivals).hasValue(2);
+    }
+  }
+
+  @Test
+  void aTokenLimitThatNoProbeOfSightFitsHoldsNoRow() throws Exception {
+    sql.run("SET statement_timeout = '60s'");
+    sql.run(
+        "ALTER GATEWAY %s SET (tokens_per_minute = 2400)"
+            .formatted(define("temperature = 0, max_output_tokens = 4000")));
+    assertThat(sql.rows(aboutPictures(1).replace("attachments", "max_tokens => 50, attachments")))
+        .hasSize(1);
+  }
+
+  @Test
+  void aPoolThatPassesOverAGatewayBeforeItsRoutineCheckKeepsItsAnswers() throws Exception {
+    var arrivals = new AtomicInteger();
+    try (var fading =
+        new ScriptedGateway(
+            request ->
+                arrivals.incrementAndGet() == 1
+                    ? billingText(request, "a scan", 1000)
+                    : new Reply(500, Map.of()))) {
+      defineAt(fading);
+      sql.run(
+          "CREATE GATEWAY spare WITH (url = '%s', requests_per_second = 100)"
+              .formatted(gateway.url()));
+      sql.run("ALTER MODEL m%d SET (fallback_gateway = 'spare')".formatted(models));
+      assertThat(sql.rows(aboutPictures(1))).containsExactly(List.of("a scan"));
+    }
   }
 
   @Test
@@ -212,7 +276,7 @@ class DoubtfulAnswersTest {
     try (var picky =
         new ScriptedGateway(
             request ->
-                request.body().toString().contains("One file should")
+                isProbeOfSight(request)
                     ? new Reply(500, Map.of())
                     : billingText(request, "a scan", 0))) {
       defineAt(picky);
@@ -396,6 +460,10 @@ class DoubtfulAnswersTest {
   private static String aboutPictures(int rows) {
     return "SELECT ai_complete('Read the text of picture ' || i, attachments => decode('%s', 'hex')) FROM generate_series(1, %d) i"
         .formatted(HexFormat.of().formatHex(Media.sample(MediaType.PNG, "a scan")), rows);
+  }
+
+  private static boolean isProbeOfSight(ScriptedGateway.Request request) {
+    return request.body().toString().contains("One file should");
   }
 
   private static Reply billingText(ScriptedGateway.Request request, String answer, int template) {
