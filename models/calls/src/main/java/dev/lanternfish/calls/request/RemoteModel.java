@@ -25,6 +25,9 @@ public final class RemoteModel {
   /** Until when it is known to get attachments of a family, by its {@link SightCheck}. */
   final Map<MediaType, Long> seesUntil = new EnumMap<>(MediaType.class);
 
+  /** The same by any check, which vouches only for replies that bill for their files. */
+  final Map<MediaType, Long> checkedUntil = new EnumMap<>(MediaType.class);
+
   private final Provider provider = Providers.create();
   private final Map<List<Object>, Habits> habits = new HashMap<>();
   private final Map<List<Object>, PackCheck> packChecks =

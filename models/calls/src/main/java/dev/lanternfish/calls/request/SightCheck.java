@@ -18,6 +18,7 @@ import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -79,6 +80,9 @@ final class SightCheck {
   private long notBefore = Long.MIN_VALUE;
   private MediaType tested = MediaType.PNG;
 
+  /** Whether the probes began before any bill lacked its file, and so cannot clear one. */
+  private boolean routine;
+
   /** The replies so far: about one file, another, and none. */
   private final List<Sight> sights = new ArrayList<>();
 
@@ -91,10 +95,16 @@ final class SightCheck {
 
   /** Whether the reply may be to the request's text alone. */
   boolean doubts(CallGroup group, TokenUsage usage) {
-    return group.attached != null
-        && !group.attached.size().firstType().isAudio()
-        && (site.account().isUnbounded() || mayBillOnlyText(group, usage))
-        && site.loop().nanos() >= remote.seesUntil.getOrDefault(familyOf(group), Long.MIN_VALUE);
+    if (group.attached == null || group.attached.size().firstType().isAudio()) {
+      return false;
+    }
+    return mayBillOnlyText(group, usage)
+        ? hasExpired(remote.seesUntil, group)
+        : site.account().isUnbounded() && hasExpired(remote.checkedUntil, group);
+  }
+
+  private boolean hasExpired(Map<MediaType, Long> trust, CallGroup group) {
+    return site.loop().nanos() >= trust.getOrDefault(familyOf(group), Long.MIN_VALUE);
   }
 
   private static boolean mayBillOnlyText(CallGroup group, TokenUsage usage) {
@@ -152,7 +162,10 @@ final class SightCheck {
   }
 
   CallGroup nextProbe(boolean mayUseFlex) {
-    tested = sights.isEmpty() ? held.firstEntry().getValue().family() : tested;
+    if (sights.isEmpty()) {
+      tested = held.firstEntry().getValue().family();
+      routine = held.values().stream().noneMatch(each -> each.family() == tested && !each.routine());
+    }
     var content =
         new CallGroup.Content(
             TEXT,
@@ -249,8 +262,12 @@ final class SightCheck {
   private void trust() {
     sights.clear();
     faultsAmongAnswers = 0;
-    remote.seesUntil.put(tested, site.loop().nanos() + TRUSTED_FOR);
-    release(each -> each.family() == tested);
+    long until = site.loop().nanos() + TRUSTED_FOR;
+    remote.checkedUntil.put(tested, until);
+    if (!routine) {
+      remote.seesUntil.put(tested, until);
+    }
+    release(each -> each.family() == tested && (each.routine() || !routine));
   }
 
   private void release(Predicate<Held> which) {

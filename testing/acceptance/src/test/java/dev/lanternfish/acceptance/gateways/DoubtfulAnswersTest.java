@@ -113,6 +113,7 @@ class DoubtfulAnswersTest {
     String query =
         "SELECT ai_summarize('t' || i, attachments => decode('%s', 'hex')) FROM generate_series(1, 20) i ORDER BY i"
             .formatted(HexFormat.of().formatHex(file));
+    sql.run(query.replace("'t'", "'before it went blind'"));
     gateway.client().configure(Map.of("drop_media", true));
     sql.run("SET model_error_policy = 'null'");
     assertThatThrownBy(() -> sql.run(query)).hasMessageContaining("does not see");
@@ -196,7 +197,11 @@ class DoubtfulAnswersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"max_model_calls = 20,''", "max_model_tokens = 9000000,''", "model_hedging = off,LIMIT 20"})
+  @CsvSource({
+    "max_model_calls = 20,''",
+    "max_model_tokens = 9000000,''",
+    "model_hedging = off,LIMIT 20"
+  })
   void aGatewayThatBillsForFilesIsNotProbedUnderABudgetOrALimit(String setting, String limit)
       throws Exception {
     define("temperature = 0");
