@@ -144,7 +144,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     batches =
         new BatchDriver(
             catalog,
-            new JobBatches(),
+            new JobBatches(coordinators::peers),
             new BatchWorkers(rpc, cluster.membership()),
             InstantSource.system());
     coordinators.answer(BatchTask.MAY_SEND, batches::maySend);

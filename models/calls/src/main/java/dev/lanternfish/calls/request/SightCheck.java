@@ -164,7 +164,8 @@ final class SightCheck {
   CallGroup nextProbe(boolean mayUseFlex) {
     if (sights.isEmpty()) {
       tested = held.firstEntry().getValue().family();
-      routine = held.values().stream().noneMatch(each -> each.family() == tested && !each.routine());
+      routine =
+          held.values().stream().noneMatch(each -> each.family() == tested && !each.routine());
     }
     var content =
         new CallGroup.Content(

@@ -17,6 +17,9 @@ public interface BatchBuyers {
 
   Standing standing(CatalogView catalog, BatchOrder order);
 
+  /** False from the loss of a run until the next has taken the order over. */
+  boolean hasLiveRun(CatalogView catalog, BatchOrder order);
+
   /** That of the whole job, which may have later rounds. */
   Instant deadline(CatalogView catalog, BatchOrder order);
 

@@ -30,6 +30,7 @@ import java.util.Set;
  * @param passSeconds how long the job is allowed for reading the answers, if the batches give all
  * @param rescuable whether there was then time to wait, cancel and buy them all live
  * @param borrowed the keys of other orders' files, whose inputs were left out of this one's
+ * @param epoch the job's, when a run last compared the order's models with its own
  */
 public record BatchOrder(
     String round,
@@ -40,7 +41,8 @@ public record BatchOrder(
     Instant due,
     double passSeconds,
     boolean rescuable,
-    @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> borrowed) {
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> borrowed,
+    long epoch) {
   static final Keyspace<BatchOrder> KEYSPACE = Keyspace.of("batch-order", BatchOrder.class);
 
   public static Optional<BatchOrder> of(CatalogView catalog, String queryId, String round) {
@@ -67,6 +69,18 @@ public record BatchOrder(
       CatalogView catalog, List<BatchOrder> orders, List<BatchEntry> batches) {
     catalog.removeAll(KEYSPACE, orders.stream().map(BatchOrder::key).toList());
     catalog.removeAll(BatchEntry.KEYSPACE, batches.stream().map(BatchEntry::key).toList());
+  }
+
+  /** The job's run of that epoch has withdrawn the batches that it has no use for. */
+  public static void takeOver(CatalogView catalog, String queryId, long epoch) {
+    catalog.list(KEYSPACE, queryId).stream()
+        .filter(order -> order.epoch != epoch)
+        .forEach(order -> catalog.put(KEYSPACE, order.key(), order.in(epoch)));
+  }
+
+  private BatchOrder in(long newEpoch) {
+    return new BatchOrder(
+        round, job, statement, models, surveyedAt, due, passSeconds, rescuable, borrowed, newEpoch);
   }
 
   /** Records a batch for each file, for the {@link BatchDriver} to send. */
@@ -120,6 +134,15 @@ public record BatchOrder(
     return catalog
         .get(Keyspace.MODELS, model.name())
         .filter(now -> now.cacheGeneration() == generation)
+        .isPresent();
+  }
+
+  /** Whether a run that began now could use the file's answers. */
+  boolean isOfCurrentModel(CatalogView catalog, BatchFile file) {
+    Model ordered = model(file);
+    return catalog
+        .get(Keyspace.MODELS, ordered.name())
+        .filter(now -> now.resolve(catalog).unpacked().sharesAnswersWith(ordered.unpacked()))
         .isPresent();
   }
 

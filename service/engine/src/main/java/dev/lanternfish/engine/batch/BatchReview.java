@@ -239,8 +239,15 @@ final class BatchReview {
               int polls = Math.min(batch.attempt().number(), MOST_POLLS_BETWEEN_TRIES);
               return !now.isBefore(batch.attempt().since().plus(poll(batch).multipliedBy(polls)));
             })
+        .filter(this::willBeUsed)
         .sorted(Comparator.comparing(batch -> batch.order(catalog).due()))
         .toList();
+  }
+
+  /** A run keeps the model that it began with, and the next takes the newest. */
+  private boolean willBeUsed(BatchEntry batch) {
+    BatchOrder order = batch.order(catalog);
+    return buyers.hasLiveRun(catalog, order) || order.isOfCurrentModel(catalog, batch.file());
   }
 
   /** By the job's query id. */

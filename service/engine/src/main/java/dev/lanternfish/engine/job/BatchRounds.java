@@ -161,11 +161,13 @@ final class BatchRounds {
   /** An earlier run may have ordered answers of a model that has changed since. */
   private void withdrawOutdated() {
     commit(
-        catalog ->
-            BatchEntry.ofJob(catalog, job.queryId()).stream()
-                .filter(batch -> batch.isAwaited() && batch.demand() == BatchEntry.Demand.WANTED)
-                .filter(batch -> isOutdated(batch.order(catalog).model(batch.file())))
-                .forEach(batch -> batch.withDemand(BatchEntry.Demand.WITHDRAWN).put(catalog)));
+        catalog -> {
+          BatchEntry.ofJob(catalog, job.queryId()).stream()
+              .filter(batch -> batch.isAwaited() && batch.demand() == BatchEntry.Demand.WANTED)
+              .filter(batch -> isOutdated(batch.order(catalog).model(batch.file())))
+              .forEach(batch -> batch.withDemand(BatchEntry.Demand.WITHDRAWN).put(catalog));
+          BatchOrder.takeOver(catalog, job.queryId(), job.epoch());
+        });
   }
 
   private boolean isOutdated(Model ordered) {
@@ -232,7 +234,8 @@ final class BatchRounds {
               roundEnd,
               pass,
               rescuable,
-              Set.copyOf(borrowed));
+              Set.copyOf(borrowed),
+              job.epoch());
       List<BatchFile> own = files;
       boolean last = tries == MOST_COMPARISONS;
       commit(

@@ -19,6 +19,7 @@ import dev.lanternfish.engine.batch.BatchBuyers;
 import dev.lanternfish.engine.batch.BatchEntry;
 import dev.lanternfish.engine.batch.BatchOrder;
 import dev.lanternfish.engine.batch.DeadlinePlan;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.planner.explain.CallReport;
 import java.time.Duration;
@@ -26,6 +27,8 @@ import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /** Jobs as the buyers of batches. Their batches spend as if they were one more run. */
 public final class JobBatches implements BatchBuyers {
@@ -33,6 +36,12 @@ public final class JobBatches implements BatchBuyers {
 
   /** In a record of a user who has been dropped, so that no namesake sees it. */
   private static final long NOBODY = -1;
+
+  private final Supplier<Set<Peer>> liveCoordinators;
+
+  public JobBatches(Supplier<Set<Peer>> liveCoordinators) {
+    this.liveCoordinators = liveCoordinators;
+  }
 
   /** A large job has hundreds of batches, which would fill the catalog if they stayed with it. */
   public static void forgetOld(CatalogView catalog) {
@@ -59,6 +68,14 @@ public final class JobBatches implements BatchBuyers {
                     || order.models().values().stream().anyMatch(DeadlinePlan::isUnpriced))
         .map(_ -> BatchBuyers.Standing.LIMITED)
         .orElse(BatchBuyers.Standing.RUNNING);
+  }
+
+  @Override
+  public boolean hasLiveRun(CatalogView catalog, BatchOrder order) {
+    return job(catalog, order)
+        .filter(
+            job -> job.epoch() == order.epoch() && liveCoordinators.get().contains(job.holder()))
+        .isPresent();
   }
 
   @Override

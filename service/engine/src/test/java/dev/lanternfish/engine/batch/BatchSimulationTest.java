@@ -424,7 +424,8 @@ class BatchSimulationTest {
       edit(
           view -> {
             view.put(Job.KEYSPACE, job, entry);
-            new BatchOrder("round", job, statement, Map.of(0, model), now, now, 0, true, Set.of())
+            new BatchOrder(
+                    "round", job, statement, Map.of(0, model), now, now, 0, true, Set.of(), 1)
                 .place(view, files);
           });
     }
@@ -459,6 +460,11 @@ class BatchSimulationTest {
     @Override
     public BatchBuyers.Standing standing(CatalogView view, BatchOrder order) {
       return view.require(Job.KEYSPACE, order.job()).standing();
+    }
+
+    @Override
+    public boolean hasLiveRun(CatalogView view, BatchOrder order) {
+      return true;
     }
 
     @Override

@@ -580,6 +580,25 @@ class DeadlinesTest {
   }
 
   @Test
+  void noBatchOfTheModelsFormerNameLeavesBetweenTwoRuns() throws Exception {
+    configure(Map.of("batch_median", "4s", "batch_sigma", 0));
+    alter("batch_queue_tokens = 8000");
+    submit("1 hour", SUMMARIES);
+    await().atMost(Duration.ofMinutes(1)).until(() -> requestsAtProvider() > 0);
+    sql.run("ALTER MODEL small SET (name = 'quill-2')");
+    CLUSTER.nodes().nodes(Member.Role.COORDINATOR).getFirst().kill();
+    await().atMost(Duration.ofMinutes(1)).until(() -> stats().batches.open == 0);
+    long before = stats().batches.billedLines;
+    configure(Map.of("batch_median", "1ms"));
+
+    CLUSTER.nodes().up();
+    sql = CLUSTER.connect();
+    sql.run("WAIT FOR JOB " + job);
+
+    assertThat(stats().batches.billedLines).isEqualTo(before + DISTINCT_TEXTS);
+  }
+
+  @Test
   void aCancelledJobIsAuditedWithItsModelAndLeavesNoTextOnceItIsDropped() throws SQLException {
     configure(Map.of("batch_stall_every", 1, "batch_cancel_delay", "2s"));
     submitAndAwaitBatches();
