@@ -91,10 +91,10 @@ public final class PlannedQuery {
   }
 
   /** See {@link KeyRandomAnswers}. */
-  public PlannedQuery withRandomAnswersKeyedByRow() {
+  public PlannedQuery withRandomAnswersKeyedByRow(Supplier<List<Long>> knownByName) {
     return plan.callSites().stream().allMatch(CallSite::repeats)
         ? this
-        : resume(Phase.PACE, KeyRandomAnswers::apply);
+        : resume(Phase.PACE, rel -> KeyRandomAnswers.apply(rel, knownByName.get()));
   }
 
   /** The same plan, which prints the tree of another, whatever is decided about it later. */

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables;
 
+import java.util.Optional;
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -141,6 +143,12 @@ public final class Table {
 
   public long bytes() {
     return total(SnapshotSummary.TOTAL_FILE_SIZE_PROP);
+  }
+
+  /** When its files last changed. Empty if it has never had any. */
+  public Optional<Instant> changed() {
+    return Optional.ofNullable(metadata.currentSnapshot())
+        .map(snapshot -> Instant.ofEpochMilli(snapshot.timestampMillis()));
   }
 
   /** The data files, named as the hidden file column names them. */

@@ -1,5 +1,9 @@
 package dev.lanternfish.planner.algebra;
 
+import io.airlift.slice.XxHash64;
+import io.airlift.slice.Slices;
+import dev.lanternfish.core.expr.Expr;
+import java.util.Collection;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
@@ -9,7 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Hashes a salt and a row's {@link RowOrigins origin} to a number from 0 to 1. */
@@ -20,18 +24,44 @@ public final class OriginDraws {
 
   /** Independent for any two rows. */
   public static Term draw(List<Variable> origin, long salt) {
-    return draw(origin, salt, RowOrigins::isUniquelyNamedFile);
+    return draw(origin, salt, file -> RowOrigins.isUniquelyNamedFile(file) ? file : wholePath(file));
   }
 
-  /** Stored answers are found by this, so it must never change. It ignores files' folders. */
-  public static Term answerKey(List<Variable> origin) {
-    return draw(origin, 0, RowOrigins::isFile);
+  /**
+   * Stored answers are found by this, so it must never change, not even when a namesake of a file
+   * arrives.
+   *
+   * @param knownByName the {@link #pathHash} of each outside file whose folder is left out
+   */
+  public static Term answerKey(List<Variable> origin, Collection<Long> knownByName) {
+    return draw(
+        origin, 0, file -> RowOrigins.isOwnFile(file) ? file : outsideName(file, knownByName));
+  }
+
+  /** As {@code text_hash} gives it. */
+  public static long pathHash(String uri) {
+    return XxHash64.hash(Slices.utf8Slice(uri));
+  }
+
+  private static Term outsideName(Variable file, Collection<Long> knownByName) {
+    if (knownByName.isEmpty()) {
+      return wholePath(file);
+    }
+    List<Term> operands = new ArrayList<>();
+    operands.add(new Term.Call("text_hash", List.of(file), SqlType.BIGINT));
+    knownByName.forEach(hash -> operands.add(Terms.bigint(hash)));
+    return Logic.choose(
+        new Term.Special(Expr.Form.IN, operands, SqlType.BOOLEAN), file, wholePath(file));
+  }
+
+  private static Term wholePath(Variable file) {
+    return new Term.Call("sample_path", List.of(file), SqlType.TEXT);
   }
 
   /**
    * Takes the keys a name and a position at a time, and each pair's draw is the next one's salt.
    */
-  private static Term draw(List<Variable> origin, long salt, Predicate<Variable> byLastPart) {
+  private static Term draw(List<Variable> origin, long salt, Function<Variable, Term> fileName) {
     Term unnamed = new Term.Literal(SqlType.TEXT, "");
     Deque<Variable> keys = new ArrayDeque<>(origin);
     Term draw = new Term.Literal(SqlType.DOUBLE, (double) salt);
@@ -39,7 +69,7 @@ public final class OriginDraws {
       Term name =
           keys.isEmpty() || isPosition(keys.peek())
               ? unnamed
-              : Logic.coalesce(nameOf(keys.remove(), byLastPart), unnamed);
+              : Logic.coalesce(nameOf(keys.remove(), fileName), unnamed);
       Term position =
           isPosition(keys.peek())
               ? Logic.coalesce(keys.remove(), Terms.bigint(-1))
@@ -97,12 +127,9 @@ public final class OriginDraws {
   }
 
   /** A stream reads only the last part of a path, so other keys lose their slashes first. */
-  private static Term nameOf(Variable key, Predicate<Variable> byLastPart) {
-    if (byLastPart.test(key)) {
-      return key;
-    }
+  private static Term nameOf(Variable key, Function<Variable, Term> fileName) {
     return RowOrigins.isFile(key)
-        ? new Term.Call("sample_path", List.of(key), SqlType.TEXT)
+        ? fileName.apply(key)
         : new Term.Call(
             "md5",
             List.of(new Term.Call("quote_nullable", List.of(key), SqlType.TEXT)),

@@ -45,6 +45,7 @@ public final class RowOrigins {
   }
 
   private static final Variable FILE = new Variable("file", SqlType.TEXT);
+  private static final Variable OUTSIDE_FILE = new Variable("file", SqlType.TEXT);
   private static final Variable PATH = new Variable("file", SqlType.TEXT);
 
   /** The columns that {@link #throughSharedQueries} has added. */
@@ -110,7 +111,7 @@ public final class RowOrigins {
                   withHidden(
                       new Traced(scan, List.of()),
                       Scan.FIRST_FILE,
-                      (hasUniqueNames(scan.source()) ? FILE : PATH).fresh()),
+                      fileOf(scan.source()).fresh()),
                   Scan.FIRST_POSITION,
                   position()));
       case Rel _ when span == Span.REFRESHES && isRemoteRead(rel) -> Optional.of(byContents(rel));
@@ -159,24 +160,29 @@ public final class RowOrigins {
 
   /** Whether a key names a scanned file. */
   static boolean isFile(Variable key) {
-    return key.origin() == FILE || key.origin() == PATH;
+    return isOwnFile(key) || key.origin() == OUTSIDE_FILE || key.origin() == PATH;
   }
 
-  /** Whether it does, and no other file of the scan has the same name in another folder. */
-  static boolean isUniquelyNamedFile(Variable key) {
+  /** Whether it names one of our tables' files, whose name no other will ever have. */
+  static boolean isOwnFile(Variable key) {
     return key.origin() == FILE;
   }
 
-  private static boolean hasUniqueNames(ScanSource source) {
+  /** Whether it names a file, and no other file of the scan has the same name in another folder. */
+  static boolean isUniquelyNamedFile(Variable key) {
+    return isOwnFile(key) || key.origin() == OUTSIDE_FILE;
+  }
+
+  private static Variable fileOf(ScanSource source) {
     return switch (source) {
-      case ScanSource.Table table -> table.namesFilesUniquely();
-      case ScanSource.Files found ->
+      case ScanSource.Table table when table.namesFilesUniquely() -> FILE;
+      case ScanSource.Files found when
           found.files().stream()
                   .map(file -> file.uri().substring(file.uri().lastIndexOf('/') + 1))
                   .distinct()
                   .count()
-              == found.files().size();
-      default -> false;
+              == found.files().size() -> OUTSIDE_FILE;
+      default -> PATH;
     };
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.calls;
 
+import java.util.Collection;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -19,12 +20,16 @@ import java.util.Map;
 public final class KeyRandomAnswers {
   private KeyRandomAnswers() {}
 
-  /** Leaves out shared queries, which may run once for each outer row. */
-  public static Rel apply(Rel rel) {
-    return Rels.rewrite(rel, node -> node instanceof Rel.Calls calls ? key(calls) : node);
+  /**
+   * Leaves out shared queries, which may run once for each outer row.
+   *
+   * @param knownByName as in {@link OriginDraws#answerKey}
+   */
+  public static Rel apply(Rel rel, Collection<Long> knownByName) {
+    return Rels.rewrite(rel, node -> node instanceof Rel.Calls calls ? key(calls, knownByName) : node);
   }
 
-  private static Rel key(Rel.Calls calls) {
+  private static Rel key(Rel.Calls calls, Collection<Long> knownByName) {
     if (calls.steps().stream()
             .flatMap(step -> step.calls().stream())
             .allMatch(call -> call.site().repeats())
@@ -36,7 +41,7 @@ public final class KeyRandomAnswers {
         .of(calls.input())
         .map(
             rows -> {
-              Term key = OriginDraws.answerKey(byTable(rows));
+              Term key = OriginDraws.answerKey(byTable(rows), knownByName);
               return new Rel.Calls(
                   rows.rel(),
                   calls.steps().stream().map(step -> key(step, key)).toList(),

@@ -58,7 +58,7 @@ public record StatementEstimates(Subplans subplans, Consumer<String> remarks) im
     }
     // Resuming has undone this.
     boolean keyed = first.plan().callSites().stream().anyMatch(CallSite::keyedByRow);
-    return keyed ? plan.withRandomAnswersKeyedByRow() : plan;
+    return keyed ? subplans.keyAnswers(plan) : plan;
   }
 
   private void remark(EstimateSite site, SampleDesign design, boolean toRun) {

@@ -107,17 +107,7 @@ public final class Queries {
     PlannedQuery plan = executions.plan(query, target, rowLimit);
     // It refuses the columns that cannot be read.
     var _ = PostgresRead.in(plan.plan());
-    return keyAnswers(plan);
-  }
-
-  private PlannedQuery keyAnswers(PlannedQuery plan) {
-    return scope
-            .refreshing()
-            .flatMap(RelationEntry::materialized)
-            .filter(new ViewFiles(scope.services())::keysAnswersByRow)
-            .isPresent()
-        ? plan.withRandomAnswersKeyedByRow()
-        : plan;
+    return strategies.keyAnswers(plan);
   }
 
   private PlannedQuery planToRun(Query written, @Nullable WriteTarget target, long rowLimit) {
@@ -128,7 +118,7 @@ public final class Queries {
             : RemoteBounds.apply(query, this::onlyValue);
     new UnlabelledCopies(scope).check(bounded, each -> executions.plan(each, target, rowLimit));
     PlannedQuery planned =
-        keyAnswers(new RemoteReads(scope).pin(executions.plan(bounded, target, rowLimit)));
+        strategies.keyAnswers(new RemoteReads(scope).pin(executions.plan(bounded, target, rowLimit)));
     UnfilledViews.refuse(scope, planned.plan());
     return planned;
   }

@@ -64,6 +64,7 @@ public final class Refresh implements Submitter, CarryOver {
   private final Supplier<ViewFiles.Pieces> last;
 
   private final Supplier<ViewDecisions> decisions;
+  private final RandomAnswerKeys keys;
   private final Supplier<Optional<RowRefresh>> byRows;
 
   private @Nullable RowRefresh running;
@@ -108,6 +109,7 @@ public final class Refresh implements Submitter, CarryOver {
               .formatted(entry.name()));
     }
     scope.requireCopyInto(entry);
+    keys = new RandomAnswerKeys(scope, view, table, bound.query());
     byRows =
         Suppliers.memoize(
             () ->
@@ -148,7 +150,8 @@ public final class Refresh implements Submitter, CarryOver {
                 files.write(pieces),
                 withData,
                 scope.context().asker(),
-                ViewReuse.of(bound.query(), sites, state != null)));
+                ViewReuse.of(bound.query(), sites, state != null),
+ withData ? keys.toKeep(sites) : view.knownByName()));
     scope.changeRelation(
         entry,
         latest -> {
@@ -303,6 +306,10 @@ public final class Refresh implements Submitter, CarryOver {
   ViewDecisions decisions() {
     return decisions.get();
   }
+
+  RandomAnswerKeys keys() {
+ return keys;
+ }
 
   RelationEntry entry() {
     return entry;

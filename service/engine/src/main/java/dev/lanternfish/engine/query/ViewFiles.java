@@ -87,13 +87,15 @@ public final class ViewFiles {
    * @param byRow whether its random answers are keyed by their rows' identities. In a generation
    *     from before rows had those they are not, since changing the keys would buy every answer
    *     again.
+   * @param byPath whether those keys have always included the folders of outside files
    */
   record Answers(
       String view,
       long generation,
       Instant claimed,
       @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> askers,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byRow) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byRow,
+@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPath) {
     static final Keyspace<Answers> KEYSPACE = Keyspace.of("view-answers", Answers.class);
 
     boolean isSetAside() {
@@ -104,7 +106,7 @@ public final class ViewFiles {
     void setAside(CatalogView catalog) {
       String key = view + suffix();
       catalog.remove(KEYSPACE, view);
-      catalog.put(KEYSPACE, key, new Answers(key, generation, claimed, askers, byRow));
+      catalog.put(KEYSPACE, key, new Answers(key, generation, claimed, askers, byRow, byPath));
     }
 
     boolean isForAnyOf(Set<String> names) {
@@ -207,14 +209,14 @@ public final class ViewFiles {
           Answers.KEYSPACE,
           key,
           new Answers(
-              key, generation, Instant.now(), askers, kept.map(Answers::byRow).orElse(true)));
+              key, generation, Instant.now(), askers, kept.map(Answers::byRow).orElse(true), kept.map(Answers::byPath).orElse(true)));
     };
   }
 
-  boolean keysAnswersByRow(RelationEntry.Materialized view) {
+  Optional<Answers> answersOf(RelationEntry.Materialized view) {
     return new CatalogView(log.cached())
         .list(Answers.KEYSPACE).stream()
-            .anyMatch(answers -> answers.generation() == view.answers() && answers.byRow());
+            .filter(answers -> answers.generation() == view.answers()).findFirst();
   }
 
   /** Notes that a user's refresh has kept its answers under another's name. */
@@ -226,7 +228,7 @@ public final class ViewFiles {
         catalog.put(
             Answers.KEYSPACE,
             answers.view(),
-            new Answers(answers.view(), generation, answers.claimed(), askers, answers.byRow()));
+            new Answers(answers.view(), generation, answers.claimed(), askers, answers.byRow(), answers.byPath()));
       }
     }
   }

@@ -54,7 +54,7 @@ public final class ViewReuse {
     return nodes(asking).stream().allMatch(node -> node == asking || ignoresOrder(node));
   }
 
-  private static List<Rel> nodes(Rel rel) {
+  static List<Rel> nodes(Rel rel) {
     return SharedQueries.relations(rel).stream()
         .flatMap(each -> Rels.allNodes(each).stream())
         .toList();

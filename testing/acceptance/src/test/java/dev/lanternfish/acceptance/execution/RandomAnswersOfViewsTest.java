@@ -1,0 +1,78 @@
+package dev.lanternfish.acceptance.execution;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A materialized view buys one random answer for each row, and keeps it. */
+@Timeout(120)
+class RandomAnswersOfViewsTest {
+  private static final String JOKE = "ai_complete('Tell a joke', model => 'sampler')";
+
+  @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1).withModels(2000);
+  private static final Rig rig = new Rig(cluster);
+
+  @AutoClose private Sql sql;
+
+  @BeforeEach
+  void connect() throws Exception {
+    sql = cluster.connect();
+    sql.run("DROP MATERIALIZED VIEW IF EXISTS jokes");
+    sql.run("SET model_hedging = off; CLEAR MODEL CACHE");
+    sql.run("CREATE MODEL IF NOT EXISTS sampler WITH (gateway = 'main', temperature = 0.7)");
+  }
+
+  private long callsOf(String statement) throws SQLException {
+    long before = rig.calls();
+    sql.run(statement);
+    return rig.calls() - before;
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void filesOfOneNameShareNoAnswerAsTheyComeAndGo(int seed) throws Exception {
+    var random = new Random(seed);
+    Path root = Files.createDirectories(cluster.dir().resolve("days" + seed));
+    Path first = Files.createDirectories(root.resolve("day=500")).resolve("part-0.parquet");
+    sql.run("COPY (SELECT generate_series(1, 3) AS n) TO '%s' (FORMAT parquet)".formatted(first));
+    byte[] contents = Files.readAllBytes(first);
+    List<Path> files = new ArrayList<>(List.of(first));
+    String create =
+        "CREATE MATERIALIZED VIEW jokes AS SELECT n, %s FROM read_parquet('%s/*/*.parquet')";
+    assertThat(callsOf(create.formatted(JOKE, root))).isEqualTo(3);
+
+    for (int step = 0; step < 6; step++) {
+      int added = random.nextInt(3);
+      if (files.size() > 1 && random.nextBoolean()) {
+        Files.delete(files.remove(random.nextInt(files.size())));
+      }
+      for (int i = 0; i < added; i++) {
+        Path folder = root.resolve("day=%d%d%d".formatted(random.nextInt(1, 10), step + 1, i));
+        files.add(Files.write(Files.createDirectory(folder).resolve(first.getFileName()), contents));
+      }
+      String refresh = "REFRESH MATERIALIZED VIEW jokes";
+      String job = "step%d_%d".formatted(seed, step);
+
+      assertThat(
+              callsOf(
+                  step % 2 == 0
+                      ? refresh
+                      : "SUBMIT JOB %s AS %s; WAIT FOR JOB %s".formatted(job, refresh, job)))
+          .as("step %d", step)
+          .isEqualTo(3L * added);
+      assertThat(sql.number("SELECT count(*) FROM jokes")).isEqualTo(3L * files.size());
+    }
+  }
+}
