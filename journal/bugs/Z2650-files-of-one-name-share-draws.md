@@ -7,7 +7,7 @@ Over 365 files named `day=N/part-0.parquet`, a share of a third was estimated as
 A draw hashed only the last part of a path, so that it survives a restore. Row n of every file then had the same draw.
 
 Samples now hash the whole path for other engines' tables, and for Parquet files among which a name repeats. Those sources get another sample once.
-All others keep theirs. The keys of random answers (`OriginDraws.answerKey`) stay as they were, since changing them would replace views' stored answers.
+All others keep theirs. The keys of random answers (`OriginDraws.answerKey`) stay as they were, since changing them would replace views' stored answers. That left [Z4200](Z4200-files-of-one-name-share-random-answers.md).
 
 No tester has tried to break the fix yet.
 

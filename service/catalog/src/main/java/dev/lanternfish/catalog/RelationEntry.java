@@ -87,7 +87,8 @@ public record RelationEntry(
    * @param unfilled whether that was WITH NO DATA, which earlier releases did not record
    * @param asker whose name is in the keys of its answers: that of its first refresh with data
    * @param reuse that of its last refresh, if that is known
-   * @param knownByName null if 0.4.0 or an earlier release made its last refresh with data, or it has had none
+   * @param knownByName null if 0.4.0 or an earlier release made its last refresh with data, or it
+   *     has had none
    */
   public record Materialized(
       View query,
@@ -96,8 +97,13 @@ public record RelationEntry(
       boolean unfilled,
       @Nullable String asker,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AnswerReuse reuse,
-@JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilesKnownByName knownByName) {
-    public Materialized refreshed(String key, boolean withData, String by, AnswerReuse found, @Nullable FilesKnownByName files) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilesKnownByName knownByName) {
+    public Materialized refreshed(
+        String key,
+        boolean withData,
+        String by,
+        AnswerReuse found,
+        @Nullable FilesKnownByName files) {
       return new Materialized(query, answers, key, !withData, withData ? by : asker, found, files);
     }
 

@@ -1,7 +1,5 @@
 package dev.lanternfish.tables;
 
-import java.util.Optional;
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,10 +22,12 @@ import dev.lanternfish.tables.iceberg.TableSink;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.WrittenFile;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;

@@ -1,16 +1,16 @@
 package dev.lanternfish.planner.algebra;
 
-import io.airlift.slice.XxHash64;
-import io.airlift.slice.Slices;
 import dev.lanternfish.core.expr.Expr;
-import java.util.Collection;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import io.airlift.slice.Slices;
+import io.airlift.slice.XxHash64;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
@@ -24,7 +24,8 @@ public final class OriginDraws {
 
   /** Independent for any two rows. */
   public static Term draw(List<Variable> origin, long salt) {
-    return draw(origin, salt, file -> RowOrigins.isUniquelyNamedFile(file) ? file : wholePath(file));
+    return draw(
+        origin, salt, file -> RowOrigins.isUniquelyNamedFile(file) ? file : wholePath(file));
   }
 
   /**

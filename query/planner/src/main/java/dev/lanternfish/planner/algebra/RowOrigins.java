@@ -109,9 +109,7 @@ public final class RowOrigins {
           Optional.of(
               withHidden(
                   withHidden(
-                      new Traced(scan, List.of()),
-                      Scan.FIRST_FILE,
-                      fileOf(scan.source()).fresh()),
+                      new Traced(scan, List.of()), Scan.FIRST_FILE, fileOf(scan.source()).fresh()),
                   Scan.FIRST_POSITION,
                   position()));
       case Rel _ when span == Span.REFRESHES && isRemoteRead(rel) -> Optional.of(byContents(rel));
@@ -176,12 +174,13 @@ public final class RowOrigins {
   private static Variable fileOf(ScanSource source) {
     return switch (source) {
       case ScanSource.Table table when table.namesFilesUniquely() -> FILE;
-      case ScanSource.Files found when
-          found.files().stream()
+      case ScanSource.Files found
+          when found.files().stream()
                   .map(file -> file.uri().substring(file.uri().lastIndexOf('/') + 1))
                   .distinct()
                   .count()
-              == found.files().size() -> OUTSIDE_FILE;
+              == found.files().size() ->
+          OUTSIDE_FILE;
       default -> PATH;
     };
   }

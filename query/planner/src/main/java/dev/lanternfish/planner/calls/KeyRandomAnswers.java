@@ -1,6 +1,5 @@
 package dev.lanternfish.planner.calls;
 
-import java.util.Collection;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -8,6 +7,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.OriginDraws;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowOrigins;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -26,7 +26,8 @@ public final class KeyRandomAnswers {
    * @param knownByName as in {@link OriginDraws#answerKey}
    */
   public static Rel apply(Rel rel, Collection<Long> knownByName) {
-    return Rels.rewrite(rel, node -> node instanceof Rel.Calls calls ? key(calls, knownByName) : node);
+    return Rels.rewrite(
+        rel, node -> node instanceof Rel.Calls calls ? key(calls, knownByName) : node);
   }
 
   private static Rel key(Rel.Calls calls, Collection<Long> knownByName) {

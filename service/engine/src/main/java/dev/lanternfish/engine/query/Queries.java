@@ -3,7 +3,6 @@ package dev.lanternfish.engine.query;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.CatalogEntry;
-import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -118,7 +117,8 @@ public final class Queries {
             : RemoteBounds.apply(query, this::onlyValue);
     new UnlabelledCopies(scope).check(bounded, each -> executions.plan(each, target, rowLimit));
     PlannedQuery planned =
-        strategies.keyAnswers(new RemoteReads(scope).pin(executions.plan(bounded, target, rowLimit)));
+        strategies.keyAnswers(
+            new RemoteReads(scope).pin(executions.plan(bounded, target, rowLimit)));
     UnfilledViews.refuse(scope, planned.plan());
     return planned;
   }

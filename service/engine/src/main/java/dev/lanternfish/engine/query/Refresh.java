@@ -151,7 +151,7 @@ public final class Refresh implements Submitter, CarryOver {
                 withData,
                 scope.context().asker(),
                 ViewReuse.of(bound.query(), sites, state != null),
- withData ? keys.toKeep(sites) : view.knownByName()));
+                withData ? keys.toKeep(sites) : view.knownByName()));
     scope.changeRelation(
         entry,
         latest -> {
@@ -308,8 +308,8 @@ public final class Refresh implements Submitter, CarryOver {
   }
 
   RandomAnswerKeys keys() {
- return keys;
- }
+    return keys;
+  }
 
   RelationEntry entry() {
     return entry;

@@ -95,7 +95,7 @@ public final class ViewFiles {
       Instant claimed,
       @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> askers,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byRow,
-@JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPath) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPath) {
     static final Keyspace<Answers> KEYSPACE = Keyspace.of("view-answers", Answers.class);
 
     boolean isSetAside() {
@@ -209,14 +209,20 @@ public final class ViewFiles {
           Answers.KEYSPACE,
           key,
           new Answers(
-              key, generation, Instant.now(), askers, kept.map(Answers::byRow).orElse(true), kept.map(Answers::byPath).orElse(true)));
+              key,
+              generation,
+              Instant.now(),
+              askers,
+              kept.map(Answers::byRow).orElse(true),
+              kept.map(Answers::byPath).orElse(true)));
     };
   }
 
   Optional<Answers> answersOf(RelationEntry.Materialized view) {
     return new CatalogView(log.cached())
         .list(Answers.KEYSPACE).stream()
-            .filter(answers -> answers.generation() == view.answers()).findFirst();
+            .filter(answers -> answers.generation() == view.answers())
+            .findFirst();
   }
 
   /** Notes that a user's refresh has kept its answers under another's name. */
@@ -228,7 +234,13 @@ public final class ViewFiles {
         catalog.put(
             Answers.KEYSPACE,
             answers.view(),
-            new Answers(answers.view(), generation, answers.claimed(), askers, answers.byRow(), answers.byPath()));
+            new Answers(
+                answers.view(),
+                generation,
+                answers.claimed(),
+                askers,
+                answers.byRow(),
+                answers.byPath()));
       }
     }
   }

@@ -60,7 +60,8 @@ class RandomAnswersOfViewsTest {
       }
       for (int i = 0; i < added; i++) {
         Path folder = root.resolve("day=%d%d%d".formatted(random.nextInt(1, 10), step + 1, i));
-        files.add(Files.write(Files.createDirectory(folder).resolve(first.getFileName()), contents));
+        files.add(
+            Files.write(Files.createDirectory(folder).resolve(first.getFileName()), contents));
       }
       String refresh = "REFRESH MATERIALIZED VIEW jokes";
       String job = "step%d_%d".formatted(seed, step);
