@@ -9,6 +9,8 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.knownbugs.KnownBug;
+import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
@@ -41,6 +43,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table's record of the files that it has loaded. */
@@ -249,6 +252,55 @@ class LoadRecordTest {
 
     assertThat(next.source().files()).hasSize(1);
     assertThat(next.columns()).isEqualTo(columns);
+  }
+
+  /** Reads some columns of the first file since an earlier release's loads, which had these. */
+  private List<List<Object>> readAfterUpgrade(String earlier, String header, String read)
+      throws IOException {
+    arrive(1);
+    LoadRecord record =
+        recordOfAnEarlierRelease(
+            Arrays.stream(earlier.split(" "))
+                .map(name -> new Column(name, SqlType.BIGINT))
+                .toList());
+    Files.writeString(
+        drop.resolve("2.csv"),
+        header.replace(' ', ',') + "\n" + header.replaceAll("\\w+", "2").replace(' ', ','));
+    ScanSource source = choose(node, "csv", "fail", record).source();
+    List<String> names = source.columns().stream().map(Column::name).toList();
+    return node.read(
+        new Scan(source, Arrays.stream(read.split(" ")).map(names::indexOf).toList(), null));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"id old new, id new", "id old a new, id new a", "old id new a, new id a"})
+  void aColumnThatWasRenamedBeforeTheUpgradeIsNotReadAsNull(String earlier, String header) {
+    assertFails(
+        () -> readAfterUpgrade(earlier, header, "old"),
+        SqlState.BAD_COPY_FILE_FORMAT,
+        "\"old\"",
+        "\"new\"",
+        "union_by_name");
+  }
+
+  @Test
+  @KnownBug("Z4242")
+  void norIsALastColumnThatOthersHaveFollowedSince() {
+    aColumnThatWasRenamedBeforeTheUpgradeIsNotReadAsNull("id old new a", "id new a");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "id old new, id new, new",
+    "id old new, id new, old new",
+    "id old, id, old",
+    "id old a b, id a b, old",
+    "id a b, b id a, a",
+    "id a, id a b, a"
+  })
+  void aColumnThatWasDroppedOrIsNotReadStopsNoLoad(String earlier, String header, String read)
+      throws IOException {
+    assertThat(readAfterUpgrade(earlier, header, read)).hasSize(1);
   }
 
   @Test

@@ -8,8 +8,10 @@ import dev.lanternfish.tables.text.TypeGuess;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One open file of read_csv or read_json. */
@@ -25,8 +27,24 @@ sealed interface TextFile permits CsvFile, JsonFile {
    *
    * @param names those of the statement's first file, or of what earlier loads have read
    * @param mustFit false for a file that its load keeps out
+   * @param read the columns that the statement reads, if the names are all that a feed of 0.4.0 has
+   *     had
    */
-  record Others(List<String> names, boolean areEarlierLoads, BooleanSupplier mustFit) {}
+  record Others(
+      List<String> names, boolean areEarlierLoads, BooleanSupplier mustFit, List<String> read) {
+    /**
+     * Where a header has a name that is not read in the place of one that is. A new name came last,
+     * so one that merely moved up, and is followed by others, shows a dropped column.
+     */
+    OptionalInt findRenamed(List<String> header) {
+      List<String> kept = names.stream().filter(header::contains).toList();
+      return IntStream.range(0, kept.size())
+          .filter(i -> read.contains(names.get(i)) && !header.contains(names.get(i)))
+          .filter(i -> !read.contains(header.get(i)))
+          .filter(i -> i == header.size() - 1 || !header.get(i).equals(kept.get(i)))
+          .findFirst();
+    }
+  }
 
   /**
    * The rows, each with a field for each of the columns.

@@ -1,0 +1,15 @@
+# Z4242. A column that was renamed under 0.4.0 goes on loading as NULL
+Status: open
+Found by: an independent tester (a model), on the checks after an upgrade
+Test: `LoadRecordTest.norIsALastColumnThatOthersHaveFollowedSince`
+
+This is [Z2152](Z2152-later-header-is-not-checked.md) on an upgraded table. 0.4.0 loaded `i,s` and then `i,txt`, and stored NULL for `s`. After the upgrade, further files of `i,txt` did so too, with no error.
+0.4.0 kept only all the columns that a pattern has had, here `i,s,txt`, and the header adds none to those.
+
+**What is fixed.** The first load after the upgrade fails with 22P04 if its statement reads a column that the header lacks, and does not read the later name that stands in its place.
+`aColumnThatWasRenamedBeforeTheUpgradeIsNotReadAsNull` was seen to fail first.
+
+**What is left.** If the renamed column was the last, and others have been added since, the record is `i,s,txt,z` and the header `i,txt,z`. Dropping `s` leaves exactly the same, and such a load is right.
+Only the old files could tell, and users delete those. A load that picks its files by a model's answers is not checked either. [The data checks](../../docs/operate/data-checks.md#loads) find the NULLs.
+
+**Cost.** A load that reads a dropped column, and not the only one after it, needs `union_by_name => true` once.
