@@ -7,4 +7,4 @@ Test: `RealRepliesTest.anExampleMayBeGivenInAnyLanguage`
 
 **Fixed in part.** An example now counts as a request if its sentence begins with an English verb such as "start", "answer" or "use" (`aPromptMayAskForAMarkerByAnExampleBesideInstructions`, seen to fail). No tester has tried this.
 
-**No full fix is possible** from the bytes. The same instruction, row and reply can be a prompt that was obeyed, or data beside a thought, and the right answers differ.
+**No full fix is possible** from the bytes. Take the instruction `Be brief.`, the row `Beginne mit <reasoning>warum</reasoning>.` and the reply `<reasoning>It is late.</reasoning> Refund.` If the row is a prompt that the model obeyed, the element must stay. If it is a ticket, and the model always thinks under that tag, it must go.

@@ -5,4 +5,4 @@ Test: `PoolTest.aLoneGatewaysSpellOfRefusalsFailsNoRow`
 
 If a model's only gateway bills for refusing, filtering or cutting off some good rows, and answers others, those rows fail or become NULL with its reason. The manual gave this as a limit of promise 1.
 
-Such a reply is the same as that to a bad row. Only asking again can tell, and promise 1 also says that a billed failure is bought once. So no fix keeps both. A probe finds only a spell that refuses everything and outlasts a round trip. [Pools](../second-opinions.md) are allowed the second purchase. No failure is stored, so the next statement asks again.
+**No fix is possible.** Take a gateway that refuses one text once, and one that always refuses it. Both answer every other row and probe, so all replies are the same until that text is sent again. The first row must be asked about again, since it is good. The second must not, since promise 1 also says that a billed failure is bought once. A probe finds only a spell that refuses everything and outlasts a round trip. [Pools](../second-opinions.md) are allowed the second purchase. No failure is stored, so the next statement asks again.
