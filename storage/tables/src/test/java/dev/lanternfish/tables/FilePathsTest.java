@@ -239,6 +239,36 @@ class FilePathsTest extends FileReading {
         () -> read("parquet", directory.resolve(pattern)), SqlState.FEATURE_NOT_SUPPORTED, "Delta");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"t/a/b/*.parquet", "t/a/b/part-*", "t/a", "t/a/*/*.parquet"})
+  void aPartitionOfHudiIsRefusedUnderAnyName(String pattern) throws IOException {
+    for (String name :
+        List.of("t/.hoodie/log", "t/a/b/.hoodie_partition_metadata", "t/a/b/part-0.parquet")) {
+      parquet(name, SqlType.BIGINT, 1L);
+    }
+
+    assertFails(
+        () -> read("parquet", directory.resolve(pattern)), SqlState.FEATURE_NOT_SUPPORTED, "Hudi");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"_delta_log/0.json", ".hoodie/log", ".hoodie_partition_metadata.parquet"})
+  void aTableRefusesOnlyThePatternsThatMatchItsFiles(String log) throws IOException {
+    for (String name : List.of("a.parquet", "t/" + log, "t/x/b.parquet", "t2/x/c.parquet")) {
+      parquet(name, SqlType.BIGINT, 1L);
+    }
+
+    for (String beside : List.of("*.parquet", "**/c.parquet", "t?/**")) {
+      assertThat(read("parquet", directory.resolve(beside))).containsExactly("v", "1");
+    }
+    for (String within : List.of("", "**/b.parquet", "t*/x/*")) {
+      assertFails(
+          () -> read("parquet", directory.resolve(within)),
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "export it first");
+    }
+  }
+
   @Test
   void aFoldersMarkerIsNotTakenForTheFolder() {
     ObjectStore store = warehouse.storage.store();

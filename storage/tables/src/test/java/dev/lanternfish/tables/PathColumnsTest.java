@@ -37,6 +37,8 @@ class PathColumnsTest extends FileReading {
       textBlock =
           """
           on%20hold,  open, text, on hold, open
+          %E8,        %E9,  text, %E8, %E9
+          %00,        %C3%A9+1%, text, %00, é+1%
           10.0,       9.5,  numeric, 10.0, 9.5
           06,         36,   text, 06, 36
           1.1,        1.10, text, 1.1, 1.10

@@ -70,6 +70,14 @@ class TextRangesTest {
     assertSameInRanges("csv", (top + rows + "\uFEFF" + top + rows).getBytes(UTF_8), 10_002);
   }
 
+  @Test
+  void joinedFilesWhoseMarksStandBeforeQuotes() throws IOException {
+    Supplier<String> field = () -> FIELDS.get(random.nextInt(FIELDS.size()));
+    String rows =
+        rows(12_000, id -> "\uFEFF\"a\nb\",c\n\uFEFF\"" + id + "\n\"," + field.get() + "\n");
+    assertSameInRanges("csv", (rows + "\u001A").getBytes(UTF_8), 12_000);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"\n", "\r\n", ",\n", " "})
   void jsonWithNestedObjects(String between) throws IOException {

@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.ZoneOffset;
 import java.util.List;
 import java.util.Map;
@@ -89,6 +90,14 @@ class WorkbooksTest extends FileReading {
       }
     }
     return path;
+  }
+
+  @Test
+  void joinedWorkbooksAreRefused() throws IOException {
+    Path book = workbook(text("v"), text("a"));
+    Files.write(book, Files.readAllBytes(book), StandardOpenOption.APPEND);
+
+    assertFails(() -> read("csv", book), SqlState.IO_ERROR, "joined");
   }
 
   private String cell(String xml, String... options) throws IOException {

@@ -1,8 +1,10 @@
 package dev.lanternfish.tables.files;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Splitter;
+import com.google.common.base.Utf8;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -222,10 +224,14 @@ final class PathColumns {
     return values;
   }
 
-  /** A plus is itself here, and so is a percent sign that escapes nothing. */
-  private static String decoded(String text) {
-    return URLDecoder.decode(
-            text.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B"), UTF_8)
-        .replace('\0', '\uFFFD');
+  /**
+   * A plus is itself here, and so is a percent sign that escapes nothing. A name whose escapes give
+   * no text, as {@code %E9} does not, stays as it is written.
+   */
+  private static String decoded(String name) {
+    String escaped = name.replaceAll("%(?!\\p{XDigit}{2})", "%25").replace("+", "%2B");
+    String bytes = URLDecoder.decode(new String(escaped.getBytes(UTF_8), ISO_8859_1), ISO_8859_1);
+    byte[] text = bytes.getBytes(ISO_8859_1);
+    return bytes.indexOf(0) < 0 && Utf8.isWellFormed(text) ? new String(text, UTF_8) : name;
   }
 }

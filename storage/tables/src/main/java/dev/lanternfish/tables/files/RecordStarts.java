@@ -48,7 +48,7 @@ sealed interface RecordStarts {
     private static final long FIRST_LOOK = 96 << 10;
     private static final int FURTHER = 23;
     private static final long LONGEST_RECORD = 3L * CsvLines.MAX_LINE_CHARACTERS;
-    private static final int END_OF_BYTE_ORDER_MARK = 0xBF;
+    private static final int[] BYTE_ORDER_MARK = {0xEF, 0xBB, 0xBF};
 
     @Override
     public long first(Location file, long offset, long limit) throws IOException {
@@ -68,18 +68,25 @@ sealed interface RecordStarts {
       boolean open = false;
       boolean odd = false;
       boolean startsField = true;
+      // These bytes may start within a byte-order mark, so their first line proves nothing.
+      boolean lineIsWhole = known;
+      // How far into a mark the line is, or -1 once it has had anything else.
+      int inMark = 0;
       for (int next; (next = bytes.next()) >= 0; ) {
         if (next == quote) {
           odd = !odd;
+          inMark = -1;
           continue;
         }
         if (odd) {
           odd = false;
           open = startsField && !open;
-          known |= !startsField;
+          known |= !startsField && lineIsWhole;
           lastQuote = bytes.position;
         }
         if (next == '\n') {
+          lineIsWhole = true;
+          inMark = 0;
           if (!known && bytes.position - lastQuote > LONGEST_RECORD) {
             known = true;
             open = false;
@@ -87,11 +94,10 @@ sealed interface RecordStarts {
           if (bytes.position + 1 >= offset && !(known && open)) {
             return known ? bytes.position + 1 : -1;
           }
+        } else if (inMark >= 0) {
+          inMark = next == BYTE_ORDER_MARK[inMark] ? (inMark + 1) % BYTE_ORDER_MARK.length : -1;
         }
-        startsField =
-            next == delimiter
-                || next == '\n'
-                || (next == END_OF_BYTE_ORDER_MARK && bytes.position == 2);
+        startsField = next == delimiter || inMark == 0;
       }
       return limit;
     }

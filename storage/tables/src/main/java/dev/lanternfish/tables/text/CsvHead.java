@@ -10,16 +10,20 @@ import java.util.List;
 import java.util.Objects;
 import org.apache.commons.io.IOUtils;
 
-/** The start of a CSV file, and what it shows of how the file was written. */
-record CsvHead(String text, char quote) {
+/**
+ * The start of a CSV file, and what it shows of how the file was written.
+ *
+ * @param marked whether a byte-order mark came before it
+ */
+record CsvHead(String text, char quote, boolean marked) {
   static final int CHARACTERS = 64 << 10;
 
-  static CsvHead peek(PushbackReader file, char quote) {
+  static CsvHead peek(PushbackReader file, char quote, boolean marked) {
     try {
       char[] head = new char[CHARACTERS];
       int length = IOUtils.read(file, head);
       file.unread(head, 0, length);
-      return new CsvHead(new String(head, 0, length), quote);
+      return new CsvHead(new String(head, 0, length), quote, marked);
     } catch (IOException e) {
       throw TextOptions.unreadable(e);
     }
@@ -35,7 +39,7 @@ record CsvHead(String text, char quote) {
     }
     return text.length() < CHARACTERS || end == 0
         ? this
-        : new CsvHead(text.substring(0, end), quote);
+        : new CsvHead(text.substring(0, end), quote, marked);
   }
 
   /** The first line ends at the first line break outside quotes. */

@@ -55,7 +55,8 @@ public final class CsvLines implements Lines {
     if (delimiter == quote) {
       throw TextOptions.invalid("delimiter", "must differ from the quote");
     }
-    GuardedCsv guarded = new GuardedCsv(text, head);
+    GuardedCsv guarded =
+        new GuardedCsv(new PushbackReader(new FileMarks(text, head, delimiter)), head);
     handler = new Handler(guarded, meaning);
     records =
         CsvReader.builder()
@@ -74,13 +75,13 @@ public final class CsvLines implements Lines {
   public static CsvLines open(
       InputStream input, TextOptions options, Expected expected, Meaning given) {
     char quote = options.quote();
-    Reader decoded = options.decode(input);
+    TextOptions.Decoded decoded = options.decode(input);
     char escape = options.has("escape") ? options.character("escape", quote) : quote;
     PushbackReader text =
         new PushbackReader(
             escape == quote ? decoded : new EscapedQuotes(decoded, quote, escape),
             CsvHead.CHARACTERS);
-    CsvHead head = CsvHead.peek(text, quote);
+    CsvHead head = CsvHead.peek(text, quote, decoded.marked);
     char delimiter =
         options.has("delimiter")
             ? options.character("delimiter", ',')
@@ -166,6 +167,7 @@ public final class CsvLines implements Lines {
     private List<@Nullable String> fields = new ArrayList<>();
     private long characters;
     private boolean ended;
+    private boolean marked;
 
     Handler(GuardedCsv guarded, Meaning meaning) {
       this.guarded = guarded;
@@ -176,6 +178,7 @@ public final class CsvLines implements Lines {
     protected void handleBegin(long line) {
       fields = new ArrayList<>(fields.size());
       characters = 0;
+      marked = false;
     }
 
     @Override
@@ -186,6 +189,10 @@ public final class CsvLines implements Lines {
       characters += length;
       if (characters > MAX_LINE_CHARACTERS || index >= MAX_FIELDS) {
         throw tooLong(getStartingLineNumber());
+      }
+      if (index == 0 && text.startsWith(FileMarks.START)) {
+        marked = true;
+        text = text.substring(FileMarks.START.length());
       }
       ended = text.equals(GuardedCsv.END);
       fields.add(meaning.of(getStartingLineNumber(), index, text, quoted));
@@ -198,7 +205,7 @@ public final class CsvLines implements Lines {
 
     @Override
     protected Line buildRecord() {
-      return new Line(getStartingLineNumber(), fields);
+      return new Line(getStartingLineNumber(), fields, _ -> false, marked);
     }
 
     /** FastCSV's own message may quote the input. */

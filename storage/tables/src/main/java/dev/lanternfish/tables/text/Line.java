@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.text;
 
+import static java.util.Objects.requireNonNullElse;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.util.Arrays;
@@ -14,9 +16,15 @@ import org.jspecify.annotations.Nullable;
  * @param number of the line on which it starts, from 1
  * @param fields null for NULL
  * @param hasKey by position, whether a JSON object has the column's key, if only with a null
+ * @param marked whether a byte-order mark was taken from its start
  */
-public record Line(long number, List<@Nullable String> fields, IntPredicate hasKey) {
+public record Line(
+    long number, List<@Nullable String> fields, IntPredicate hasKey, boolean marked) {
   private static final int MOST_PADDING = 4;
+
+  public Line(long number, List<@Nullable String> fields, IntPredicate hasKey) {
+    this(number, fields, hasKey, false);
+  }
 
   public Line(long number, List<@Nullable String> fields) {
     this(number, fields, _ -> false);
@@ -67,6 +75,7 @@ public record Line(long number, List<@Nullable String> fields, IntPredicate hasK
   /**
    * Whether it is the header of a file that was joined to the end of another. Only a byte-order
    * mark proves that, so the option {@code repeated_header} must decide about any other such line.
+   * In a single column that is by default a value, as in a list of words.
    */
   public boolean isHeaderAgain(List<String> header, TextOptions options) {
     if (!repeats(header)) {
@@ -75,8 +84,11 @@ public record Line(long number, List<@Nullable String> fields, IntPredicate hasK
     if (options.has("repeated_header")) {
       return options.skips("repeated_header");
     }
-    if (String.valueOf(fields.getFirst()).startsWith("\uFEFF")) {
+    if (marked || String.valueOf(fields.getFirst()).startsWith("\uFEFF")) {
       return true;
+    }
+    if (header.size() == 1) {
+      return false;
     }
     throw malformed(
         number,
@@ -84,11 +96,11 @@ public record Line(long number, List<@Nullable String> fields, IntPredicate hasK
   }
 
   private boolean repeats(List<String> header) {
-    String first = fields.getFirst();
-    return header.size() > 1
-        && first != null
+    String first = requireNonNullElse(fields.getFirst(), "");
+    return !header.isEmpty()
         && first.length() <= header.getFirst().length() + MOST_PADDING
         && name(first).equals(header.getFirst())
+        && !isEmpty()
         && withoutEmptyFieldsAfter(header.size()).names().equals(header);
   }
 

@@ -11,7 +11,6 @@ import dev.lanternfish.expr.format.TextFormat;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
-import java.io.Reader;
 import java.nio.charset.Charset;
 import java.nio.charset.CodingErrorAction;
 import java.time.ZoneId;
@@ -137,14 +136,14 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
   }
 
   /** Decodes by the byte-order mark if there is one, and else by the {@code encoding} option. */
-  public Reader decode(InputStream input) {
+  public Decoded decode(InputStream input) {
     return decode(input, false);
   }
 
   /**
    * @param keepsMark whether a mark of UTF-8 is a character, if that is the encoding anyway
    */
-  public Reader decode(InputStream input, boolean keepsMark) {
+  public Decoded decode(InputStream input, boolean keepsMark) {
     ByteOrderMark[] wide = {ByteOrderMark.UTF_16LE, ByteOrderMark.UTF_16BE};
     ByteOrderMark[] marks =
         keepsMark && charset().equals(UTF_8)
@@ -154,15 +153,25 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
       BOMInputStream marked =
           BOMInputStream.builder().setInputStream(input).setByteOrderMarks(marks).get();
       Charset charset = marked.hasBOM() ? Charset.forName(marked.getBOMCharsetName()) : charset();
-      return new InputStreamReader(
-          marked,
+      return new Decoded(marked, charset);
+    } catch (IOException e) {
+      throw unreadable(e);
+    }
+  }
+
+  /** The text of a file, without its byte-order mark. */
+  public static final class Decoded extends InputStreamReader {
+    final boolean marked;
+
+    private Decoded(BOMInputStream input, Charset charset) throws IOException {
+      super(
+          input,
           charset
               .newDecoder()
               .onMalformedInput(CodingErrorAction.REPLACE)
               .onUnmappableCharacter(CodingErrorAction.REPLACE)
               .replaceWith(String.valueOf(UNDECODABLE)));
-    } catch (IOException e) {
-      throw unreadable(e);
+      marked = input.hasBOM();
     }
   }
 

@@ -38,13 +38,14 @@ public final class Unpacking {
   /** An archive can contain itself. */
   private static final int MAX_DEPTH = 3;
 
-  private static final String ZIP = "PK\3\4";
+  private static final String ZIP = ZipEnd.ENTRY;
+  private static final String EMPTY_ZIP = ZipEnd.LAST_RECORD;
   private static final String GZIP = "\u001F\u008B";
   private static final String XZ = "\u00FD7zXZ\0";
   private static final Pattern WORKBOOK =
       start(ZIP + ".{26}(\\[Content_Types]|_rels/|docProps/|xl/)");
   private static final Pattern ZSTD = start("\\x28\\xB5\\x2F\\xFD|[\\x50-\\x5F]\\x2A\\x4D\\x18");
-  private static final Pattern BZIP2 = start("BZh\\d1AY&SY");
+  private static final Pattern BZIP2 = start("BZh\\d(1AY&SY|\\x17rE8P\\x90)");
   private static final Map<String, Pattern> OTHER_FORMATS =
       Map.of(
           "Parquet, which read_parquet reads", start("PAR1\\x15"),
@@ -72,6 +73,7 @@ public final class Unpacking {
   public static boolean isPlainUtf8(InputStream input) throws IOException {
     String head = head(input);
     return !head.startsWith(ZIP)
+        && !head.startsWith(EMPTY_ZIP)
         && !head.startsWith("\u00FF\u00FE")
         && !head.startsWith("\u00FE\u00FF")
         && Stream.of(GZIP, XZ).noneMatch(head::startsWith)
@@ -129,9 +131,10 @@ public final class Unpacking {
         throw SqlException.unsupported("an archive that is packed this many times");
       }
       if (WORKBOOK.matcher(head).lookingAt()) {
-        return List.of(new Part(packed.name(), SheetAsCsv.open(input, options))).iterator();
+        return List.of(new Part(packed.name(), SheetAsCsv.open(new ZipEnd(input), options)))
+            .iterator();
       }
-      if (head.startsWith(ZIP)) {
+      if (head.startsWith(ZIP) || head.startsWith(EMPTY_ZIP)) {
         return Iterators.concat(
             Iterators.transform(
                 new ZipEntries(input), entry -> unpack(leftOpen(entry), options, depth + 1)));

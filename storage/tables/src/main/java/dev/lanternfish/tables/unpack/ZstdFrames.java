@@ -22,6 +22,7 @@ final class ZstdFrames extends InputStream {
   private static final int BLOCK_HEADER_BYTES = 3;
   private static final int BLOCK_OF_ONE_BYTE = 1;
   private static final long USUAL_WINDOW = 8 << 20;
+  private static final long UNKNOWN = Long.MAX_VALUE;
 
   private record Header(long bytes, long longWindow, boolean checksum) {}
 
@@ -63,9 +64,9 @@ final class ZstdFrames extends InputStream {
     if (magic != MAGIC) {
       // The decoder takes the last one to three bytes of a file for its end.
       if ((byte) magic == (byte) MAGIC || (byte) (magic & ~0xF) == (byte) SKIPPABLE) {
-        throw new EOFException("a frame of Zstandard is cut short");
+        throw cutShort();
       }
-      return new Header(Long.MAX_VALUE, windowIfUnknown, false);
+      return new Header(UNKNOWN, windowIfUnknown, false);
     }
     int flags = head.get() & 0xFF;
     boolean oneSegment = (flags & 0x20) != 0;
@@ -81,6 +82,10 @@ final class ZstdFrames extends InputStream {
     }
     return new Header(
         (long) sizeAt + sizeBytes, window > USUAL_WINDOW ? window : 0, (flags & 4) != 0);
+  }
+
+  private static EOFException cutShort() {
+    return new EOFException("a frame of Zstandard is cut short");
   }
 
   private ByteBuffer peek(int bytes) throws IOException {
@@ -107,6 +112,9 @@ final class ZstdFrames extends InputStream {
       left = frame.bytes;
     }
     int count = input.read(buffer, offset, (int) Math.min(length, left));
+    if (count < 0 && frame.bytes != UNKNOWN) {
+      throw cutShort();
+    }
     left -= Math.max(count, 0);
     return count;
   }
