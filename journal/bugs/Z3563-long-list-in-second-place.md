@@ -7,9 +7,12 @@ Only the leading list of a plan could [stream in order](../streamed-lists.md). A
 
 **Fixed.** A union of lists reads [its branches in turn](../streamed-lists.md#lists-in-second-place), and the longer of two joined lists leads.
 
-A lateral recursion ran for all outer rows at once, and so gave each row's first round first. `LateralRecursions` now runs it for one row of a list after another, which needs no sort.
+A lateral recursion ran for all outer rows at once, and so gave each row's first round first. `LateralsInTurn` now runs it for one row of a list after another, which needs no sort.
 
-**Cost.** Such a union runs in one task. Each run of a lateral recursion starts a small task and builds its joins again, so there may be at most 1,000 runs, over 10 million table rows in all. Neither cost was measured.
+**Cost.** Such a union runs in one task. That was not measured.
+
+Each round of each lateral run starts a small task. The first bound, of 1,000 runs, forgot the rounds: 1,000 runs of 100 rounds under a condition passed 20 s, where they had taken 0.1 s.
+Now there are at most ten runs, unless a LIMIT of up to 1,000 sees every row. They may read 10 million table rows in all.
 
 **What failed.** At first every such list got its sort. Three queries that had given rows then hung: a random answer in an endless branch stayed below the sort, and a join, inner or left, with an endless list waited for partners that never came.
 

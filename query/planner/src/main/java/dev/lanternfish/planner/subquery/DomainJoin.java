@@ -115,7 +115,8 @@ public final class DomainJoin {
     Bound rows = new DomainJoin(Domain.ofRows(left), true).forEachValue(right);
     List<Variable> columns = List.copyOf(Rels.variables(left));
     return Rels.compute(
-        rows.rel(), Assignment.zip(columns, columns.stream().map(rows.values()::get).toList()));
+        unsorted(rows.rel()),
+        Assignment.zip(columns, columns.stream().map(rows.values()::get).toList()));
   }
 
   /** The subquery's own order means nothing once its rows are joined. */

@@ -310,6 +310,16 @@ class CornersTest {
         "60s");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(*) FROM (SELECT a.id FROM big a, LATERAL (SELECT id FROM big b WHERE b.id < a.id ORDER BY id DESC LIMIT 1) p LIMIT 10) s",
+        "count(*), max(gap) FROM (SELECT a.id - p.id AS gap FROM big a, LATERAL (SELECT id, x FROM big b WHERE b.id < a.id ORDER BY b.id - a.id DESC LIMIT 2 OFFSET 1) p WHERE a.id > 9 LIMIT 10 OFFSET 4) s"
+      })
+  void anOuterLimitSparesASortedSubqueryTheOtherRows(String query) throws Exception {
+    assertAgrees("SELECT " + query, "30s");
+  }
+
   @Test
   void aSubqueryWithNoEqualityStopsAtItsLimit() throws Exception {
     String query = "SELECT count((SELECT b.id FROM big b WHERE b.x <> a.x LIMIT 1)) FROM big a";

@@ -144,7 +144,7 @@ class ListOrderTest {
     String fours = "SELECT 4 * k + 1 UNION ALL SELECT n + 1 FROM r WHERE n % 4 > 0";
     return Stream.of(
             "(VALUES (0), (1), (2)) v (k)",
-            "generate_series(0, 900) k",
+            "generate_series(0, 9) k",
             "unnest(ARRAY[0, 1, 2, 1]) k")
         .flatMap(
             list ->
@@ -166,6 +166,16 @@ class ListOrderTest {
     assertGives(query, rows + " LIMIT 6", 1, 6);
     assertGives(query, rows + " WHERE k < 5 AND n > k + 1 LIMIT 3 OFFSET 2", 4, 6);
     assertGives(query, rows + " WHERE " + PASSES + " LIMIT 3", 3, 5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LIMIT 3, true", "LIMIT 90000, false", "WHERE n < 0 LIMIT 3, false"})
+  void manyLateralRecursionsRunInTurnOnlyIfTheLimitEndsThemSoon(String rest, boolean inTurn)
+      throws Exception {
+    String query =
+        "EXPLAIN SELECT n FROM generate_series(1, 1000) k, LATERAL (WITH RECURSIVE r (n) AS (SELECT k UNION ALL SELECT n + 1 FROM r WHERE n < k + 100) TABLE r) r ";
+
+    assertThat(sql.rows(query + rest).toString().contains("For each row")).isEqualTo(inTurn);
   }
 
   @ParameterizedTest
