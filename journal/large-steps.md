@@ -16,4 +16,19 @@ It guards CSV and JSON records, a CSV file's first lines, xz dictionaries, Parqu
 
 **Wrong guess.** Turns for arrays alone did not save the worker: Parquet's decoder had taken the memory before.
 
-**Cost.** Large values are decoded on one core. Of thirty reads of CSV fields of 10 MB, 4 to 8 ran and the rest failed with 53200, since a reader keeps its buffer while it waits. Inputs just below the threshold are still uncounted.
+**Cost.** Large values are decoded on one core. Of thirty reads of CSV fields of 10 MB, 4 to 8 ran and the rest failed with 53200, since a reader keeps its buffer while it waits.
+
+## Lesser steps
+Steps below the threshold were uncounted, and so was what a large one had built before it waited ([Z3940](bugs/Z3940-large-steps-go-at-once.md)). From a 1,024th of the heap, a step now takes its size out of a shared eighth, with no wait. If that is used up, the step counts as large.
+The eighth fits into the fifth of the heap that no look hands out. The holder of the turn never waits for the share, so they cannot deadlock.
+
+The coordinator's heap in use after a full collection, in MB of 524, with thirty reads at once. The ranges are of two runs before and five afterwards, on a busy machine:
+
+| Input | Before | Afterwards |
+|---|---|---|
+| CSV fields of 10 MB, plain and gzipped | 391 to 419 | 365 to 379 |
+| One CSV field of 300 MB | 382 to 435, and half of the reads failed with 53200 | 111 to 156, and all got 54000 |
+| 1,500 columns | 348 to 365 | 298 to 357 |
+| xz dictionaries of 64 MB | 399 to 400 | 391 to 405 |
+
+**Tried and dropped.** A step for copying a long line into its page made readers queue again with the line in hand. Half of thirty reads of long JSON fields then failed, where none did without it, and the worker held 372 MB instead of 269. Two of the five runs had it.

@@ -195,6 +195,22 @@ class HiddenRowsTest {
         "SELECT id FROM staff WHERE ai_summarize(region) = ai_summarize('eu')", "TABLE lent", TIME);
   }
 
+  @KnownBug("Z3562")
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SET model_cache = 'only'", "SET model_cache = 'off'; SET max_model_calls = 1"})
+  void noFailureOrBudgetTellsOfHiddenRows(String settings) throws Exception {
+    ana.run("RESET ALL; SET model_hedging = 'off'; SET progress_interval = 0; " + settings);
+    try {
+      assertAllWorldsLookAlike(
+          "SELECT id FROM staff WHERE region = 'eu' OR ai_summarize(id || '?') = 'no'",
+          "TABLE lent",
+          TIME + "|calls \\d.*");
+    } finally {
+      ana.run("RESET ALL");
+    }
+  }
+
   private static void assertAllWorldsLookAlike(String view, String query, String ignored)
       throws SQLException {
     List<String> seen = new ArrayList<>();
