@@ -17,7 +17,7 @@ With an `ORDER BY`, or a condition that few pairs pass, every pair is tried, as 
 The first test's 3 s became 10 s for busy machines. It now also requires that no step of the plan gives over a million rows. The join gives 400,008, of 20 billion pairs.
 
 The tester's third query has a sorted subquery under an outer `LIMIT 10`. The subquery ran for all 200,000 outer rows, though the first few would do.
-`LateralsInTurn` now runs it for one outer row after another. The test was cancelled after 30 s. On a busy machine such a query now takes about 1 s, for a LIMIT of 3 or of 100.
+`LateralsInTurn` now runs it for one outer row after another. The test was cancelled after 30 s. On a busy machine such a query now takes about 1 s, for a LIMIT of 3 or of 100. The tester's script passes.
 
 **Cost.** One core does the runs, so outer rows with no partner are slow: the first 1,000 took 4.8 s. So it is done only for over 10 billion pairs.
 
