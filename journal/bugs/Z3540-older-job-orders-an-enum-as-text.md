@@ -14,4 +14,5 @@ Once a column is gone, the record and the copy of an enum equal those of a text 
 **Cost.** An older job that reads a table with text columns needs its server once more, and in every run while one of them is gone. It is refused for ordering a lost column of plain text too.
 A column that has become plain text, or been replaced by it, is ordered as the server now orders it: nothing shows that it was an enum.
 
-The first test replaces one that expected the enum's order after the drop, which nothing records. It expects the refusal, and then that order. The first two were seen to fail first, on records that were stripped to 0.4.0's form. A job of the real 0.4.0 was not tried with them.
+The first test replaces one that expected the enum's order after the drop, which nothing records. It expects the refusal, and then that order. The first two were seen to fail first, on records that were stripped to 0.4.0's form.
+Seven jobs of the real 0.4.0 were then upgraded, with one table renamed and one dropped. Six finished right. The one that ranked the dropped enum was refused, and ranked it right once the table was back. No stored answer was bought again.
