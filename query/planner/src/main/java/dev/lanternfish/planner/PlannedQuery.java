@@ -16,6 +16,7 @@ import dev.lanternfish.planner.explain.SiteEstimate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -91,10 +92,11 @@ public final class PlannedQuery {
   }
 
   /** See {@link KeyRandomAnswers}. */
-  public PlannedQuery withRandomAnswersKeyedByRow(Supplier<List<Long>> knownByName) {
+  public PlannedQuery withRandomAnswersKeyedByRow(
+      Supplier<Optional<KeyRandomAnswers.EarlierKeys>> earlier) {
     return plan.callSites().stream().allMatch(CallSite::repeats)
         ? this
-        : resume(Phase.PACE, rel -> KeyRandomAnswers.apply(rel, knownByName.get()));
+        : resume(Phase.PACE, rel -> KeyRandomAnswers.apply(rel, earlier.get().orElse(null)));
   }
 
   /** The same plan, which prints the tree of another, whatever is decided about it later. */

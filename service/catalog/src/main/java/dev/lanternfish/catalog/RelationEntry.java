@@ -120,6 +120,7 @@ public record RelationEntry(
    * @param until when that release last read them, in microseconds
    */
   public record FilesKnownByName(List<Long> paths, long until) {
+    /** For a view that has no key of that release at all. */
     public static final FilesKnownByName NONE = new FilesKnownByName(List.of(), 0);
   }
 

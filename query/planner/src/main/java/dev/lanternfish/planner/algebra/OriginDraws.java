@@ -25,18 +25,24 @@ public final class OriginDraws {
   /** Independent for any two rows. */
   public static Term draw(List<Variable> origin, long salt) {
     return draw(
-        origin, salt, file -> RowOrigins.isUniquelyNamedFile(file) ? file : wholePath(file));
+        origin, salt, file -> RowOrigins.isUniquelyNamedFile(file) ? file : wholePath(file), false);
   }
 
   /**
    * Stored answers are found by this, so it must never change, not even when a namesake of a file
    * arrives.
+   */
+  public static Term answerKey(List<Variable> origin) {
+    return draw(origin, 0, file -> answerName(file, List.of()), true);
+  }
+
+  /**
+   * The key that 0.4.0 gave, which takes a NULL for -1.
    *
    * @param knownByName the {@link #pathHash} of each outside file whose folder is left out
    */
-  public static Term answerKey(List<Variable> origin, Collection<Long> knownByName) {
-    return draw(
-        origin, 0, file -> RowOrigins.isOwnFile(file) ? file : outsideName(file, knownByName));
+  public static Term earlierAnswerKey(List<Variable> origin, Collection<Long> knownByName) {
+    return draw(origin, 0, file -> answerName(file, knownByName), false);
   }
 
   /** As {@code text_hash} gives it. */
@@ -44,7 +50,10 @@ public final class OriginDraws {
     return XxHash64.hash(Slices.utf8Slice(uri));
   }
 
-  private static Term outsideName(Variable file, Collection<Long> knownByName) {
+  private static Term answerName(Variable file, Collection<Long> knownByName) {
+    if (RowOrigins.isOwnFile(file)) {
+      return file;
+    }
     if (knownByName.isEmpty()) {
       return wholePath(file);
     }
@@ -62,15 +71,20 @@ public final class OriginDraws {
   /**
    * Takes the keys a name and a position at a time, and each pair's draw is the next one's salt.
    */
-  private static Term draw(List<Variable> origin, long salt, Function<Variable, Term> fileName) {
+  private static Term draw(
+      List<Variable> origin, long salt, Function<Variable, Term> fileName, boolean tellsNullApart) {
     Term unnamed = new Term.Literal(SqlType.TEXT, "");
     Deque<Variable> keys = new ArrayDeque<>(origin);
-    Term draw = new Term.Literal(SqlType.DOUBLE, (double) salt);
+    Term draw = real(salt);
     do {
       Term name =
           keys.isEmpty() || isPosition(keys.peek())
               ? unnamed
               : Logic.coalesce(nameOf(keys.remove(), fileName), unnamed);
+      if (tellsNullApart && isPosition(keys.peek())) {
+        Term apart = Logic.choose(Logic.isNull(keys.element()), real(1), real(0));
+        draw = new Term.Call("+", List.of(draw, apart), SqlType.DOUBLE);
+      }
       Term position =
           isPosition(keys.peek())
               ? Logic.coalesce(keys.remove(), Terms.bigint(-1))
@@ -121,6 +135,10 @@ public final class OriginDraws {
     }
     Term hash = new Term.Call("sample_group", List.copyOf(origin), SqlType.BIGINT);
     return new Term.Call("sample_draw", List.of(hash, Terms.bigint(salt)), SqlType.DOUBLE);
+  }
+
+  private static Term real(long value) {
+    return new Term.Literal(SqlType.DOUBLE, (double) value);
   }
 
   private static boolean isPosition(@Nullable Variable key) {

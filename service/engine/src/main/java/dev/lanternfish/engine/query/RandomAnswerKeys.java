@@ -14,6 +14,7 @@ import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.OriginDraws;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.calls.KeyRandomAnswers.EarlierKeys;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.spi.Split;
 import java.time.Instant;
@@ -46,7 +47,7 @@ final class RandomAnswerKeys {
 
   PlannedQuery applyTo(PlannedQuery plan) {
     return answers().filter(ViewFiles.Answers::byRow).isPresent()
-        ? plan.withRandomAnswersKeyedByRow(() -> knownByName.get().paths())
+        ? plan.withRandomAnswersKeyedByRow(this::earlierKeys)
         : plan;
   }
 
@@ -56,6 +57,12 @@ final class RandomAnswerKeys {
       return knownByName.get();
     }
     return view.knownByName() instanceof FilesKnownByName kept ? kept : FilesKnownByName.NONE;
+  }
+
+  private Optional<EarlierKeys> earlierKeys() {
+    return Optional.of(knownByName.get())
+        .filter(files -> !files.equals(FilesKnownByName.NONE))
+        .map(files -> new EarlierKeys(files.paths(), scope.caller().isEarlierJob()));
   }
 
   private Optional<ViewFiles.Answers> answers() {

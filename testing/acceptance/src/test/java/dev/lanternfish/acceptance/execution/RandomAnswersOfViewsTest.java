@@ -76,4 +76,63 @@ class RandomAnswersOfViewsTest {
       assertThat(sql.number("SELECT count(*) FROM jokes")).isEqualTo(3L * files.size());
     }
   }
+
+  private void createTables() throws SQLException {
+    sql.run("DROP TABLE IF EXISTS s, d");
+    sql.run(
+        "CREATE TABLE s AS SELECT i AS id, i % 4 AS k, nullif(i % 3 - 2, 0)::bigint AS b FROM generate_series(1, 12) i");
+    sql.run("CREATE TABLE d AS SELECT i % 4 AS k, i AS n FROM generate_series(0, 7) i");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT @ FROM s GROUP BY b",
+        "SELECT @ FROM s GROUP BY ROLLUP (b, k)",
+        "SELECT @ FROM (SELECT b FROM s UNION SELECT b FROM s) x",
+        "SELECT @ FROM (SELECT b FROM s GROUP BY b) x FULL JOIN (SELECT b FROM s GROUP BY b) y ON x.b = y.b",
+        "SELECT @ FROM (SELECT min(id) a FROM s) x FULL JOIN (SELECT max(id) a FROM s) y ON x.a = y.a"
+      })
+  void groupsOfNullShareNoAnswer(String query) throws Exception {
+    createTables();
+
+    long calls = callsOf("CREATE MATERIALIZED VIEW jokes AS " + query.replace("@", JOKE));
+
+    assertThat(sql.number("SELECT count(*) FROM jokes")).isEqualTo(calls);
+    assertThat(callsOf("REFRESH MATERIALIZED VIEW jokes")).isZero();
+  }
+
+  /** The plain way is a statement, which buys all its answers each time. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, (SELECT @ FROM d WHERE d.n = s.k) FROM s",
+        "SELECT id, a FROM s, LATERAL (SELECT @ AS a FROM d WHERE d.k = s.k) x",
+        "SELECT id, a FROM s LEFT JOIN LATERAL (SELECT @ AS a FROM d WHERE d.k = s.k + 1) x ON true",
+        "SELECT id, (SELECT @ || max(n) FROM d WHERE d.k = s.k) FROM s",
+        "SELECT id, ARRAY(SELECT @ || id FROM generate_series(1, 2))::text FROM s",
+        "SELECT id, a FROM s, LATERAL (SELECT @ AS a FROM d WHERE d.k = s.k GROUP BY n) x",
+        "SELECT id, @ AS a, (SELECT @ FROM d WHERE d.n = s.k) AS b, (SELECT @ FROM d WHERE d.n = s.k + 1) AS c FROM s",
+        "SELECT id, (SELECT (SELECT @ FROM d e WHERE e.n = d.k) FROM d WHERE d.n = s.k) FROM s",
+        "SELECT id, (SELECT @ || a FROM d WHERE d.n = s.k) FROM (SELECT *, @ AS a FROM s) s",
+        "SELECT id FROM s WHERE (SELECT @ FROM d WHERE d.n = s.k) <> ''",
+        "WITH w AS (SELECT id, @ AS a FROM s) SELECT x.id, x.a, y.a AS b FROM w x JOIN w y USING (id)"
+      })
+  void anAnswerInASubqueryBelongsToItsOuterRow(String shape) throws Exception {
+    createTables();
+    String query = shape.replace("@", JOKE);
+    String refresh = "REFRESH MATERIALIZED VIEW jokes";
+    long first = callsOf(query);
+    assertThat(callsOf("CREATE MATERIALIZED VIEW jokes AS " + query)).isEqualTo(first);
+
+    sql.run("INSERT INTO s VALUES (-1, 1), (0, 2)");
+    long more = callsOf(query) - first;
+    assertThat(callsOf(refresh)).isEqualTo(more);
+    assertThat(sql.rows("SELECT * FROM jokes"))
+        .containsExactlyInAnyOrderElementsOf(sql.rows(query));
+
+    sql.run("DELETE FROM s WHERE id IN (1, 6)");
+    sql.run("OPTIMIZE s");
+    assertThat(callsOf(refresh)).isZero();
+  }
 }
