@@ -183,7 +183,7 @@ record Pipeline(
         whole(
             "HashSoundKeys",
             rel -> demand.isPaced() ? rel : new HashSoundKeys(estimator, smallRows).apply(rel)),
-        whole("CheckRowCounts.inSubqueries", rel -> CheckRowCounts.inSubqueries(rel, keepsPlan)),
+        whole("CheckRowCounts.inSubqueries", CheckRowCounts::inSubqueries),
         each("SubqueriesToJoins", SubqueriesToJoins::apply),
         each("MatchTestedRandomAnswers", MatchTestedRandomAnswers::apply),
         each("NameTestedRandomAnswers", NameTestedRandomAnswers::apply),
@@ -193,7 +193,7 @@ record Pipeline(
         each("SealViews", SealViews::apply),
         // Filters go down before decorrelation, which copies them with the outer rows.
         PUSH_DOWN_FILTERS,
-        whole("CheckRowCounts", rel -> CheckRowCounts.apply(rel, !keepsPlan && !demand.isPaced())),
+        whole("CheckRowCounts", rel -> CheckRowCounts.apply(rel, keepsPlan)),
         each("LateralsInTurn", rel -> keepsPlan ? rel : new LateralsInTurn(estimator).apply(rel)),
         each("RaiseCostlyExists.laterals", RaiseCostlyExists::laterals),
         withDemand(

@@ -80,16 +80,8 @@ final class Gate {
     return own;
   }
 
-  /** The rows behind a gate, or the relation itself if it is none. */
-  static Rel behind(Rel rel) {
-    return rel instanceof Rel.Barrier(Rel.Join join, _)
-            && join.kind() == JoinKind.SEMI
-            && join.condition().equals(Logic.TRUE)
-        ? join.left()
-        : rel;
-  }
-
   private Rel shut(Rel rows) {
+
     return new Rel.Barrier(
         new Rel.Join(JoinKind.SEMI, rows, Rels.copy(key, new HashMap<>()), Logic.TRUE), false);
   }

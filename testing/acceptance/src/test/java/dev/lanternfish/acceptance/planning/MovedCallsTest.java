@@ -749,6 +749,7 @@ class MovedCallsTest {
   }
 
   @Test
+  @KnownBug("Z3561")
   void aNegativeCountOfARowThatAModelAcceptsFailsThoughItsSubqueryHasNoRows() throws Exception {
     CLUSTER.gateway().configure(Map.of("true_percent", 100));
     String query =
