@@ -19,12 +19,12 @@ It guards CSV and JSON records, a CSV file's first lines, xz dictionaries, Parqu
 **Cost.** Large values are decoded on one core. Of thirty reads of CSV fields of 10 MB, 4 to 8 ran and the rest failed with 53200, since a reader keeps its buffer while it waits.
 
 ## Lesser steps
-Steps below the threshold were uncounted, and so was what a large one had built before it waited ([Z3940](bugs/Z3940-large-steps-go-at-once.md)). From a 1,024th of the heap, a step now takes its size out of a shared eighth, with no wait. If that is used up, the step counts as large.
-The eighth fits into the fifth of the heap that no look hands out. The holder of the turn never waits for the share, so they cannot deadlock.
+Steps below the threshold are uncounted, and so is what a large one has built before it waits ([Z3940](bugs/Z3940-large-steps-go-at-once.md)). In one attempt, a step of over a 1,024th of the heap took its size out of a shared eighth, with no wait, and counted as large if that was used up.
+**It was undone,** since slow clients then held up everyone ([Z4460](bugs/Z4460-slow-clients-take-the-share.md)), which is worse than a full heap that was never seen to fail a node.
 
 The coordinator's heap in use after a full collection, in MB of 524, with thirty reads at once. The ranges are of two runs before and five afterwards, on a busy machine:
 
-| Input | Before | Afterwards |
+| Input | Without the share | With it |
 |---|---|---|
 | CSV fields of 10 MB, plain and gzipped | 391 to 419 | 365 to 379 |
 | One CSV field of 300 MB | 382 to 435, and half of the reads failed with 53200 | 111 to 156, and all got 54000 |

@@ -3,68 +3,65 @@ package dev.lanternfish.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class LargeStepTest {
-  private static final long HEAP = 1 << 20;
+  private static final long HEAP = Runtime.getRuntime().maxMemory();
+  private static final Set<Thread.State> AT_REST =
+      Set.of(Thread.State.WAITING, Thread.State.TIMED_WAITING, Thread.State.TERMINATED);
 
-  /** The clock stands still, so no turn lasts too long. */
-  private final LargeStep.Room room =
-      new LargeStep.Room(HEAP, new StepTurns(Duration.ofSeconds(1), () -> 0), new AtomicLong());
-
-  private final AtomicLong built = new AtomicLong();
   private final CountDownLatch finish = new CountDownLatch(1);
+  private final List<Thread> threads = new ArrayList<>();
 
-  /** Returns once the step has grown to its size, or waits for its turn. */
-  private FutureTask<Boolean> grow(long size) {
-    var task =
-        new FutureTask<>(
-            () -> {
-              try (var step = new LargeStep(room, 1)) {
-                for (long bytes = 1; bytes <= size; bytes++) {
-                  step.expect(bytes);
-                  built.incrementAndGet();
-                }
-                finish.await();
-              }
-              return true;
-            });
-    Thread thread = Thread.ofPlatform().daemon().start(task);
-    await()
-        .pollInterval(Duration.ofMillis(1))
-        .until(
-            () ->
-                thread.getState() == Thread.State.WAITING
-                    || thread.getState() == Thread.State.TIMED_WAITING);
-    return task;
+  /** Opens a step until the test ends, and tells whether it went ahead without a wait. */
+  private boolean open(long bytes) {
+    var wentAhead = new AtomicBoolean();
+    Thread thread =
+        Thread.ofPlatform()
+            .daemon()
+            .start(
+                () -> {
+                  try (var step = new LargeStep()) {
+                    step.expect(bytes);
+                    wentAhead.set(true);
+                    Uninterruptibles.awaitUninterruptibly(finish);
+                  }
+                });
+    threads.add(thread);
+    await().pollInterval(Duration.ofMillis(1)).until(() -> AT_REST.contains(thread.getState()));
+    return wentAhead.get();
+  }
+
+  private long openLesserSteps() {
+    return IntStream.range(0, 40).filter(_ -> open(HEAP / 40)).count();
+  }
+
+  @AfterEach
+  void closeSteps() {
+    finish.countDown();
+    threads.forEach(Uninterruptibles::joinUninterruptibly);
   }
 
   @Test
-  void stepsThatWaitForTheirTurnHoldLittleOfTheHeap() throws Exception {
-    List<FutureTask<Boolean>> steps = Stream.generate(() -> grow(HEAP / 30)).limit(30).toList();
-    long together = built.get();
-    finish.countDown();
-
-    for (FutureTask<Boolean> step : steps) {
-      assertThat(step.get()).isTrue();
-    }
-    assertThat(together).isLessThan(HEAP / 4);
-    assertThat(room.taken()).hasValue(0);
+  @KnownBug("Z3940")
+  void lesserStepsDoNotTakeTheWholeHeap() {
+    assertThat(openLesserSteps()).isLessThan(30);
   }
 
   @Test
-  void aFewLesserStepsDoNotWaitForALargeOne() {
-    var _ = grow(HEAP / 16);
-    var _ = grow(HEAP / 40);
-    var _ = grow(HEAP / 40);
+  void stepsThatWaitForTheirClientsHoldUpNoSmallOne() {
+    var _ = openLesserSteps();
 
-    assertThat(built).hasValue(HEAP / 16 + 2 * (HEAP / 40));
-    finish.countDown();
+    assertThat(open(HEAP / 500)).isTrue();
   }
 }
