@@ -1,7 +1,7 @@
 # K17. A subquery with no equality makes every pair
 Status: open
 Found by: an independent tester (a model), while reproducing what the journal and the manual admitted
-Test: `AllPairsTest.anOuterLimitSparesASortedSubqueryTheOtherRows`; the fixed part: `CornersTest.aSubqueryWithNoEqualityStopsAtItsLimit`, `CornersTest.aSubqueryWithNoEqualityStopsAtAnyCount`, `CornersTest.aSubqueryWithNoEqualityStopsAtItsFirstMatch`, `CornersTest.anOuterLimitSparesASortedSubqueryTheOtherRows`
+Test: `AllPairsTest.anOuterLimitSparesASortedSubqueryTheOtherRows`; the fixed part: `CornersTest.aSubqueryWithNoEqualityStopsAtItsLimit`, `CornersTest.aSubqueryWithNoEqualityStopsAtAnyCount`, `CornersTest.aSubqueryWithNoEqualityStopsAtItsFirstMatch`
 
 **How it showed.** On 200,000 rows, an `EXISTS` with only `<>` conditions passed 15 s, where PostgreSQL takes under one. So did a correlated `LIMIT
 1`.
@@ -16,9 +16,8 @@ With an `ORDER BY`, or a condition that few pairs pass, every pair is tried, as 
 
 The first test's 3 s became 10 s for busy machines. It now also requires that no step of the plan gives over a million rows. The join gives 400,008, of 20 billion pairs.
 
-The tester's third query has a sorted subquery under an outer `LIMIT 10`. The subquery ran for all 200,000 outer rows, though the first few would do.
-`LateralsInTurn` now runs it for one outer row after another. The test was cancelled after 30 s. On a busy machine such a query now takes about 1 s, for a LIMIT of 3 or of 100. The tester's script passes.
+**Open.** The tester's third query is still cancelled after 15 s. It has a sorted subquery under an outer `LIMIT 10`. The subquery runs for all 200,000 outer rows, though the first few would do.
 
-**Cost.** One core does the runs, so outer rows with no partner are slow: the first 1,000 took 4.8 s. So it is done only for over 10 billion pairs.
-
-**Open.** All pairs are still tried if the subquery has a second condition or a join, if its table has under 50,000 rows or over 64 MB, or if the outer LIMIT is over 1,000 or stands above a condition on the subquery's rows.
+**Tried and undone** (commit 55bb86b2). For over 10 billion pairs, the subquery ran for one outer row after another. Such a query then took about 1 s, for a LIMIT of 3 or of 100, and the tester's script passed.
+But one core did the runs, and 1,000 outer rows with no partner took 4.8 s. Worse, a repeated outer value ran again, so queries that had been fast hung ([Z4461](Z4461-lateral-search-repeats-outer-values.md)).
+Another attempt should take the outer rows in growing batches, and run the subquery once for each value in a batch.

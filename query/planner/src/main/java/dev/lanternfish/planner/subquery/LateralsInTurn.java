@@ -8,7 +8,6 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
-import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.rewrite.ListedRows;
 import java.util.List;
@@ -16,8 +15,7 @@ import java.util.Set;
 
 /**
  * Under a LIMIT, runs a lateral recursion for one row of a list after another, so that the LIMIT
- * keeps the first rows. Run for all at once, it would give each row's first round first. It does
- * the same for a sorted search by an inequality, which would first try the pairs of all rows.
+ * keeps the first rows. Run for all at once, it would give each row's first round first.
  *
  * <pre>
  * Limit                    Limit
@@ -34,13 +32,6 @@ public record LateralsInTurn(Estimator estimator) {
 
   /** So many times the rounds that one run for all rows takes. */
   private static final double MOST_WHOLE_RUNS = 10;
-
-  /** Fewer are left to all the cores, since one would try them all if no row had a partner. */
-  private static final double TOO_MANY_PAIRS = 10e9;
-
-  private static final double PAIRS_WORTH_A_TASK = 50_000;
-
-  private static final Set<String> INEQUALITIES = Set.of("<", "<=", ">", ">=", "<>");
 
   public Rel apply(Rel rel) {
     return switch (rel) {
@@ -59,10 +50,7 @@ public record LateralsInTurn(Estimator estimator) {
       case Rel.Compute compute -> Rels.withInput(rel, inTurn(compute.input(), wanted, above));
       case Rel.Filter(Rel input, Term condition) ->
           Rels.withInput(rel, inTurn(input, wanted, Logic.and(List.of(above, condition))));
-      case Rel.Join join
-          when isOfRecursion(join)
-              ? endsSoon(join, wanted, above)
-              : above.equals(Logic.TRUE) && sparesPairs(join, wanted) ->
+      case Rel.Join join when isOfRecursion(join) && endsSoon(join, wanted, above) ->
           Rels.filter(
               DomainJoin.rowByRow(join.left(), new Decorrelate(estimator).apply(join.right())),
               List.of(join.condition()));
@@ -93,29 +81,6 @@ public record LateralsInTurn(Estimator estimator) {
     double runs = Math.min(fewRounds ? wanted : Limit.ALL, mostRows(join.left()));
     return (fewRounds || runs <= MOST_WHOLE_RUNS)
         && runs * estimator.largestScan(join.right()) <= Estimator.FEW_PAIRS;
-  }
-
-  /** Whether it is a search of one table by one inequality, in which most rows find a partner. */
-  private boolean sparesPairs(Rel.Join join, long wanted) {
-    if (join.kind() != JoinKind.INNER
-        || !join.condition().equals(Logic.TRUE)
-        || !(belowComputes(join.right()) instanceof Rel.Limit limit)
-        || limit.count() == 0
-        || !(belowComputes(limit.input()) instanceof Rel.Sort sort)
-        || !(belowComputes(sort.input()) instanceof Rel.Filter(Rel.Scan table, Term condition))
-        || Rels.hasCalls(join)) {
-      return false;
-    }
-    Estimate partners = estimator.of(table);
-    return condition instanceof Term.Call comparison
-        && Terms.uses(comparison, Rels.variables(join.left()))
-        && Terms.uses(comparison, table.variables())
-        && INEQUALITIES.contains(comparison.function())
-        && wanted <= MOST_RUNS
-        && partners.rows() >= PAIRS_WORTH_A_TASK
-        && partners.bytes(table.variables()) <= Estimate.MAX_HELD_BYTES
-        && Rels.orderSource(join.left()) instanceof Rel.Scan
-        && estimator.of(join.left()).rows() * partners.rows() > TOO_MANY_PAIRS;
   }
 
   private static Rel belowComputes(Rel rel) {

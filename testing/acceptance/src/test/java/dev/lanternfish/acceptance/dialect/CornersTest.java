@@ -310,14 +310,13 @@ class CornersTest {
         "60s");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "count(*) FROM (SELECT a.id FROM big a, LATERAL (SELECT id FROM big b WHERE b.id < a.id ORDER BY id DESC LIMIT 1) p LIMIT 10) s",
-        "count(*), max(gap) FROM (SELECT a.id - p.id AS gap FROM big a, LATERAL (SELECT id, x FROM big b WHERE b.id < a.id ORDER BY b.id - a.id DESC LIMIT 2 OFFSET 1) p WHERE a.id > 9 LIMIT 10 OFFSET 4) s"
-      })
-  void anOuterLimitSparesASortedSubqueryTheOtherRows(String query) throws Exception {
-    assertAgrees("SELECT " + query, "30s");
+  /** No row has a partner. PostgreSQL would try every pair. */
+  @Test
+  void aSortedSubqueryUnderALimitRunsOnceForEachOuterValue() throws Exception {
+    assertAgrees(
+        "SELECT count(*) FROM (SELECT a.id FROM (SELECT id, id % 10 AS day FROM big) a, LATERAL (SELECT id FROM big b WHERE b.id < -a.day ORDER BY id DESC LIMIT 1) p LIMIT 10) s",
+        "SELECT 0::bigint AS count",
+        "30s");
   }
 
   @Test
