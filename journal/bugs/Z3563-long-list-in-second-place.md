@@ -1,25 +1,23 @@
 # Z3563. A LIMIT keeps any rows of a recursion in a union, or on the right of a join
 Status: open
 Found by: a developer (a model), fixing Z3222
-Test: `ListOrderTest.soItDoesBelowAnotherSubquery`; the fixed part: `ListOrderTest.soItDoesForALateralRecursion`, `ListOrderTest.aLateralRecursionEndsBeforeTheNextBegins`, `ListOrderTest.soItDoesForARecursionInAUnion`, `ListOrderTest.aLimitKeepsTheFirstRowsOfAListOfAnyLength`, `ListOrderTest.aLimitStopsAnEndlessListThatCannotStreamInOrder`
+Test: `ListOrderTest.soItDoesForALateralRecursion`; the fixed part: `ListOrderTest.soItDoesForARecursionInAUnion`, `ListOrderTest.aLimitKeepsTheFirstRowsOfAListOfAnyLength`, `ListOrderTest.aLimitStopsAnEndlessListThatCannotStreamInOrder`
 
 Only the leading list of a plan could [stream in order](../streamed-lists.md). A union's branches ran side by side, and a join held its right side. So a LIMIT took any rows of a recursion there, or of a series of over ten million rows.
 
 **Fixed.** A union of lists reads [its branches in turn](../streamed-lists.md#lists-in-second-place), and the longer of two joined lists leads.
 
-A lateral recursion ran for all outer rows at once, and so gave each row's first round first. `LateralsInTurn` now runs it for one row of a list after another, which needs no sort.
-
 **Cost.** Such a union runs in one task. That was not measured.
 
-Each round of each lateral run starts a small task. The first bound, of 1,000 runs, forgot the rounds: 1,000 runs of 100 rounds under a condition passed 20 s, where they had taken 0.1 s.
-Now there are at most ten runs, unless a LIMIT of up to 1,000 sees every row. They may read 10 million table rows in all.
-
 **What failed.** At first every such list got its sort. Three queries that had given rows then hung: a random answer in an endless branch stayed below the sort, and a join, inner or left, with an endless list waited for partners that never came.
+
+**Tried and undone** (commits a494b0ef and 55bb86b2). A lateral recursion runs for all outer rows at once, and so gives each row's first round first. Running it for one row of a list after another kept the first rows with no sort.
+But each round of each run starts a small task, so queries that had taken 0.1 s passed 40 s ([Z4443](Z4443-limit-slows-a-lateral-recursion.md)).
 
 **Open.** So these are still not sorted:
 - a list with a random answer, or with a call outside a condition;
 - an endless list on the right of a join that has a condition;
-- a lateral recursion beyond those bounds, with a call, or below another join or subquery. Nor is an endless one under a condition, which might drop all the rows of the first run;
+- a lateral recursion;
 - a product of over ten million rows for each leading row;
 - any such list in a materialized view or a job of 0.4.0 that has random answers, since it finds those by its plan.
 

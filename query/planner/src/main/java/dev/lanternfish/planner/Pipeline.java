@@ -62,7 +62,6 @@ import dev.lanternfish.planner.subquery.CompareWithExtremes;
 import dev.lanternfish.planner.subquery.ComputeKeysOutside;
 import dev.lanternfish.planner.subquery.Decorrelate;
 import dev.lanternfish.planner.subquery.HashSoundKeys;
-import dev.lanternfish.planner.subquery.LateralsInTurn;
 import dev.lanternfish.planner.subquery.SimplifySubqueries;
 import dev.lanternfish.planner.subquery.SplitRowMembership;
 import dev.lanternfish.planner.subquery.StopRecursions;
@@ -194,7 +193,6 @@ record Pipeline(
         // Filters go down before decorrelation, which copies them with the outer rows.
         PUSH_DOWN_FILTERS,
         whole("CheckRowCounts", rel -> CheckRowCounts.apply(rel, keepsPlan)),
-        each("LateralsInTurn", rel -> keepsPlan ? rel : new LateralsInTurn(estimator).apply(rel)),
         each("RaiseCostlyExists.laterals", RaiseCostlyExists::laterals),
         withDemand(
             "SubqueryByRow",

@@ -196,17 +196,6 @@ public final class ListedRows {
         .orElse(0);
   }
 
-  /** The rows of a series or an array that is written out, and infinity for any other function. */
-  public static double writtenLength(Rel.Generator generator) {
-    List<Term> arguments = generator.arguments();
-    if (isSeries(generator) && arguments.stream().allMatch(Term.Literal.class::isInstance)) {
-      return length(generator);
-    }
-    return arguments.size() == 1 && arguments.getFirst() instanceof Term.Literal(_, List<?> array)
-        ? array.size()
-        : Double.POSITIVE_INFINITY;
-  }
-
   private static boolean isShort(Rel rel) {
     return length(rel) <= MOST_SORTED_ROWS;
   }

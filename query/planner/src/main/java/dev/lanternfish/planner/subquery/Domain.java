@@ -58,11 +58,6 @@ final class Domain {
     this.source = row;
   }
 
-  /** Each of these rows, with all its columns. */
-  static Domain ofRows(Rel rows) {
-    return new Domain(List.copyOf(Rels.variables(rows)), rows);
-  }
-
   /** One of the values at a time: that in a round's only row, from this column on. */
   Domain inRound(Variable round, int first) {
     return new Domain(

@@ -110,15 +110,6 @@ public final class DomainJoin {
     return Optional.of(Rels.filter(named, List.of(join.condition())));
   }
 
-  /** The pairs of an inner lateral join, for one left row after another. */
-  static Rel rowByRow(Rel left, Rel right) {
-    Bound rows = new DomainJoin(Domain.ofRows(left), true).forEachValue(right);
-    List<Variable> columns = List.copyOf(Rels.variables(left));
-    return Rels.compute(
-        unsorted(rows.rel()),
-        Assignment.zip(columns, columns.stream().map(rows.values()::get).toList()));
-  }
-
   /** The subquery's own order means nothing once its rows are joined. */
   private static Rel unsorted(Rel rel) {
     return switch (rel) {

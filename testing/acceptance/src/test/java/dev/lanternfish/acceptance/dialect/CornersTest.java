@@ -315,8 +315,7 @@ class CornersTest {
   void aSortedSubqueryUnderALimitRunsOnceForEachOuterValue() throws Exception {
     assertAgrees(
         "SELECT count(*) FROM (SELECT a.id FROM (SELECT id, id % 10 AS day FROM big) a, LATERAL (SELECT id FROM big b WHERE b.id < -a.day ORDER BY id DESC LIMIT 1) p LIMIT 10) s",
-        "SELECT 0::bigint AS count",
-        "30s");
+        "SELECT 0::bigint AS count", "30s");
   }
 
   @Test

@@ -131,6 +131,7 @@ class ListOrderTest {
   }
 
   @Test
+  @KnownBug("Z3563")
   void soItDoesForALateralRecursion() throws Exception {
     assertGives(
         "%s",
@@ -139,48 +140,18 @@ class ListOrderTest {
         3);
   }
 
-  /** Each has the numbers from 1 in order, in runs of four. */
-  static Stream<String> lateralRecursions() {
-    String fours = "SELECT 4 * k + 1 UNION ALL SELECT n + 1 FROM r WHERE n % 4 > 0";
-    return Stream.of(
-            "(VALUES (0), (1), (2)) v (k)",
-            "generate_series(0, 9) k",
-            "unnest(ARRAY[0, 1, 2, 1]) k")
-        .flatMap(
-            list ->
-                Stream.of(
-                        fours,
-                        fours.replace("UNION ALL", "UNION"),
-                        "SELECT 4 * k + 1 UNION ALL SELECT id FROM r JOIN generate_series(1, 20) id ON id = n + 1 WHERE n < 4 * k + 4",
-                        "SELECT 4 * k + 1 UNION ALL SELECT n + 1 FROM r WHERE EXISTS (SELECT FROM generate_series(1, 3) g WHERE g = n - 4 * k)")
-                    .map(
-                        rows ->
-                            "SELECT n FROM %s, LATERAL (WITH RECURSIVE r (n) AS (%s) TABLE r) r"
-                                .formatted(list, rows)));
-  }
-
+  /** Run for one row after another, each round of each run would start a task. */
   @ParameterizedTest
-  @MethodSource("lateralRecursions")
-  void aLateralRecursionEndsBeforeTheNextBegins(String rows) throws Exception {
-    String query = "SELECT array_agg(n ORDER BY n) FROM (%s) s";
-    assertGives(query, rows + " LIMIT 6", 1, 6);
-    assertGives(query, rows + " WHERE k < 5 AND n > k + 1 LIMIT 3 OFFSET 2", 4, 6);
-    assertGives(query, rows + " WHERE " + PASSES + " LIMIT 3", 3, 5);
-  }
-
-  @ParameterizedTest
-  @CsvSource({"LIMIT 3, true", "LIMIT 90000, false", "WHERE n < 0 LIMIT 3, false"})
-  void manyLateralRecursionsRunInTurnOnlyIfTheLimitEndsThemSoon(String rest, boolean inTurn)
-      throws Exception {
+  @CsvSource({"1000, LIMIT 1000", "1000, WHERE n = k + 360 LIMIT 1000", "10, WHERE n < 0 LIMIT 3"})
+  void aLateralRecursionRunsOnceForAllOuterRows(int rows, String rest) throws Exception {
     String query =
-        "EXPLAIN SELECT n FROM generate_series(1, 1000) k, LATERAL (WITH RECURSIVE r (n) AS (SELECT k UNION ALL SELECT n + 1 FROM r WHERE n < k + 100) TABLE r) r ";
+        "EXPLAIN SELECT n FROM generate_series(1, %d) k, LATERAL (WITH RECURSIVE r (n) AS (SELECT k UNION ALL SELECT n + 1 FROM r WHERE n < k + 360) TABLE r) r %s";
 
-    assertThat(sql.rows(query + rest).toString().contains("For each row")).isEqualTo(inTurn);
+    assertThat(sql.rows(query.formatted(rows, rest))).asString().doesNotContain("For each row");
   }
 
   @ParameterizedTest
   @CsvSource({
-    "true LIMIT 3, 1",
     "k = 11 LIMIT 3, 11",
     "k = 11 AND n < 14 LIMIT 3, 11",
     "n >= 11 AND n < k + 3 LIMIT 3, 11"
@@ -189,14 +160,6 @@ class ListOrderTest {
     assertGives(
         "SELECT array_agg(n ORDER BY n) FROM (SELECT n FROM (VALUES (1), (11)) v (k) JOIN LATERAL (WITH RECURSIVE r (n) AS (SELECT k UNION ALL SELECT n + 1 FROM r) TABLE r) r ON %s) s",
         rest, first, first + 2);
-  }
-
-  @Test
-  @KnownBug("Z3563")
-  void soItDoesBelowAnotherSubquery() throws Exception {
-    assertGives(
-        "SELECT array_agg(n ORDER BY n) FROM (%s WHERE n IN (SELECT id FROM ids) LIMIT 3) s",
-        lateralRecursions().findFirst().orElseThrow(), 1, 3);
   }
 
   @ParameterizedTest
