@@ -101,7 +101,7 @@ record UnlabelledCopies(StatementScope scope) {
         instanceof String marked) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "this job orders %s, which is gone, and an earlier release did not record whether it was an enum: create it again with its former type, even without rows, and resume the job"
+          "this job orders %s, which is gone or has another type, and an earlier release did not record whether it was an enum: create it again with its former type, even without rows, and resume the job"
               .formatted(marked.substring(UNKNOWN.length())));
     }
   }

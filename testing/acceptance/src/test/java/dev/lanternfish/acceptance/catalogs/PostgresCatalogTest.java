@@ -1098,6 +1098,17 @@ class PostgresCatalogTest {
   }
 
   @Test
+  void anOlderCopyIsNotOrderedOnceItsColumnHasAnotherType() throws Exception {
+    Path folder = createGrades();
+    stopOnAnOlderCopy("retyped", "max(g)", "true");
+    Files.writeString(folder.resolve("file"), "x");
+    server.run("ALTER TABLE graded ALTER g TYPE varchar(40)");
+
+    admin.run("RESUME JOB retyped");
+    assertFails(admin, "WAIT FOR JOB retyped", "55000").hasMessageContaining("has another type");
+  }
+
+  @Test
   void anOlderCopyKeepsItsOrderOnceItsTableIsRenamed() throws Exception {
     Path folder = createGrades();
     stopOnAnOlderCopy("moved", "max(g)", "true");

@@ -23,6 +23,7 @@ class ResumedRandomAnswersTest {
   @BeforeAll
   static void createModel() throws Exception {
     try (Sql sql = cluster.connect()) {
+      sql.run("ALTER GATEWAY main SET (max_in_flight = %d)".formatted(OPEN_CALLS));
       sql.run("CREATE MODEL warm WITH (gateway = 'main', name = 'quill-small', temperature = 0.7)");
     }
   }
