@@ -12,8 +12,11 @@ That is too late for a mark, which hides the quote after it from the parser (Z42
 | Drop U+FEFF after every line break | Not tried. It changes quoted values, and those that PostgreSQL writes without quotes |
 | Drop it outside quotes, if a quote follows or the file starts with a mark | Chosen |
 
-Two cases cannot be told from data, and stay data:
+A header in another order is refused (Z4310). Reading on in its order was not tried: a range of the file does not know the headers above it.
 
+These cases cannot be told from data, and stay data:
+
+- A later header with other names, or one in another order if fewer than two names have a letter, as in the `0,1` of pandas.
 - A mark before an unquoted value that is no header, in a file that starts with none. PostgreSQL writes the same bytes for a value that starts with U+FEFF.
 - A line that equals the header of a single column, with no mark and no option. A list of words may hold `word`, and refusing it would take away a file that is read right.
 

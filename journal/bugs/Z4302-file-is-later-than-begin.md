@@ -8,10 +8,10 @@ Test: `LaterLoadsTest.aFileWhoseFolderArrivedSinceBeginLosesNoRow`
 **What is fixed.** `aFileThatArrivedSinceBeginIsNotJudgedByItsTime` was seen to fail first in its five forms.
 
 - A load that is its transaction's first statement, not counting `SAVEPOINT`, reads the clock after its listing, as one on its own does. Nothing has seen the earlier time, so this part needs no judgement.
-- A later one cannot move the clock. It fails with 40001 if it compares something with `now()` so that later values fail, and would record a file whose time is after `now()`. On a disk that is the inode's time, which a rename moves.
+- A later one cannot move the clock. It fails with 40001 if it compares something with `now()` so that later rows are left out ([Z4422](Z4422-value-counts-as-a-test-of-now.md)), and would record a file whose time is after `now()`. On a disk that is the inode's time, which a rename moves.
 
 **What is left.** No store says when a file first showed in a listing. A later statement still misses a file that came with its folder, an upload in parts that began before `BEGIN`, and any file if the store's clock is behind by more than the gap.
-It also misses a test that is turned round, as by `NOT EXISTS (... expires > now())`, and one of `current_date` across midnight.
+It also misses a test that is turned round, as by `NOT EXISTS (... expires > now())`, `ts - now() <= interval '0'` or `least(ts, now()) = ts`, and one of `current_date` across midnight.
 
 | rejected, by reasoning | fault |
 |---|---|

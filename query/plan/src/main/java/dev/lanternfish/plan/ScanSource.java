@@ -89,6 +89,10 @@ public sealed interface ScanSource {
       IN_PATH("path gives "),
       /** Only the files of earlier loads have shown it. */
       NOT_SEEN("not seen "),
+      /** A load has no earlier CSV header by which to tell whether its name has changed. */
+      MAY_BE_RENAMED("may be renamed "),
+      /** The statement reads such a column, in this scan or another. */
+      READ("statement reads "),
       /** A load has it as text, though it may hold dates or numbers. */
       UNSURE_TEXT("unsure text "),
       /** The statement casts such a column to a date or a time. */

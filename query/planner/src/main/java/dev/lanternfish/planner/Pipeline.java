@@ -35,6 +35,7 @@ import dev.lanternfish.planner.lists.CollectedLists;
 import dev.lanternfish.planner.lists.SortQuestionLists;
 import dev.lanternfish.planner.lists.SortWindowTexts;
 import dev.lanternfish.planner.load.MarkCastColumns;
+import dev.lanternfish.planner.load.MarkReadColumns;
 import dev.lanternfish.planner.matching.ModelJoin;
 import dev.lanternfish.planner.matching.OrderByLikeness;
 import dev.lanternfish.planner.matching.RecallPlacement;
@@ -245,6 +246,7 @@ record Pipeline(
             "EmbedSearchTextOnce",
             rel -> context.workload().job() ? rel : EmbedSearchTextOnce.apply(rel, estimator)),
         PRUNE,
+        whole("MarkReadColumns", MarkReadColumns::apply),
         whole("LiftCalls", LiftCalls::apply));
   }
 

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.Collectors;
@@ -86,6 +87,39 @@ class JoinedFilesTest extends FileReading {
   @Test
   void aHeaderWhoseFirstNameIsEmptyNeedsTheOptionToo() {
     assertFails(() -> csv(",k\n0,a\n,k\n0,b\n"), SqlState.BAD_COPY_FILE_FORMAT, "repeated_header");
+  }
+
+  @Test
+  void aLaterHeaderInAnotherOrderIsRefused() {
+    for (int round = 0; round < 60; round++) {
+      int width = random.nextInt(2, 5);
+      List<String> names = List.of("c0", "c1", "c2", "c3").subList(0, width);
+      List<String> later = new ArrayList<>(names);
+      while (later.equals(names)) {
+        Collections.shuffle(later, random);
+      }
+      String mark = random.nextBoolean() ? MARK : "";
+      boolean quotesAll = random.nextBoolean();
+      String joined =
+          Stream.of(names, later)
+              .map(header -> mark + line(header, quotesAll, "\n") + line(values(width), true, "\n"))
+              .collect(Collectors.joining());
+      String[] options =
+          random.nextBoolean()
+              ? new String[] {"header", "true"}
+              : new String[] {"header", "true", "repeated_header", "skip"};
+
+      assertFails(() -> csv(joined, options), SqlState.BAD_COPY_FILE_FORMAT, "another order");
+      assertFails(
+          () -> copied(joined, width, options), SqlState.BAD_COPY_FILE_FORMAT, "another order");
+    }
+  }
+
+  @Test
+  void aRowMayHoldTheNamesOfTheColumns() {
+    assertThat(csv("k,v\nv,k\n", "repeated_header", "keep")).containsExactly("k|v", "v|k");
+    assertThat(csv("k,v\nv,v\nk,k\n")).containsExactly("k|v", "v|v", "k|k");
+    assertThat(csv("0,1\n1,0\n", "header", "true")).containsExactly("0|1", "1|0");
   }
 
   @Test

@@ -12,6 +12,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.ScanSource.Files.Note;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
@@ -266,14 +267,25 @@ class LoadRecordTest {
     Files.writeString(
         drop.resolve("2.csv"),
         header.replace(' ', ',') + "\n" + header.replaceAll("\\w+", "2").replace(' ', ','));
-    ScanSource source = choose(node, "csv", "fail", record).source();
-    List<String> names = source.columns().stream().map(Column::name).toList();
-    return node.read(
-        new Scan(source, Arrays.stream(read.split(" ")).map(names::indexOf).toList(), null));
+    ScanSource.Files source = choose(node, "csv", "fail", record).source();
+    for (String name : read.split(" ")) {
+      Column column = new Column(name, SqlType.BIGINT);
+      assertThat(source.has(Note.MAY_BE_RENAMED, column)).isTrue();
+      source = source.withOption(Note.READ.key(column), "");
+    }
+    // The statement's other scans read the rest.
+    return node.read(new Scan(source, List.of(0), null));
   }
 
   @ParameterizedTest
-  @CsvSource({"id old new, id new", "id old a new, id new a", "old id new a, new id a"})
+  @CsvSource({
+    "id old new, id new",
+    "id old a new, id new a",
+    "old id new a, new id a",
+    "id gone old new, id new",
+    "id gone old a new, id new a",
+    "id a old new, id new a"
+  })
   void aColumnThatWasRenamedBeforeTheUpgradeIsNotReadAsNull(String earlier, String header) {
     assertFails(
         () -> readAfterUpgrade(earlier, header, "old"),
@@ -281,6 +293,23 @@ class LoadRecordTest {
         "\"old\"",
         "\"new\"",
         "union_by_name");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"id gone old a new, id new a", "id gone old a b new, id new a b"})
+  void norIsOneThatIsReadWithAllTheOthers(String earlier, String header) {
+    assertFails(
+        () -> readAfterUpgrade(earlier, header, header.replace("new", "old")),
+        SqlState.BAD_COPY_FILE_FORMAT,
+        "\"new\"");
+  }
+
+  @Test
+  void oneOfTwoRenamedColumnsIsFoundThoughTheOtherIsRead() {
+    assertFails(
+        () -> readAfterUpgrade("id a old b new", "id b new", "b old"),
+        SqlState.BAD_COPY_FILE_FORMAT,
+        "\"new\"");
   }
 
   @Test
@@ -296,6 +325,11 @@ class LoadRecordTest {
     "id old, id, old",
     "id old a b, id a b, old",
     "id a b, b id a, a",
+    "id old b new c, id new c, old new",
+    "id old a b c, id a c b, old",
+    "id a b x y, id x y, a x",
+    "id a b x y, id x y, b y",
+    "id a a_2 a_3 b, id a b, a a_2",
     "id a, id a b, a"
   })
   void aColumnThatWasDroppedOrIsNotReadStopsNoLoad(String earlier, String header, String read)

@@ -37,6 +37,8 @@ record Influence(Set<Trait> traits, Set<Pick> picks, Set<Integer> steps, int exa
     NOW,
     /** A test that a later {@link #NOW} lets more rows pass, other than one of a path alone. */
     DUE,
+    /** Such a test decides which rows an aggregate, a window or a subquery takes in. */
+    DUE_ROWS,
     /** Another table or a subquery, which may have other rows in a later run. */
     LIST,
     /** A number or a time that is not the files', outside any question to a model. */

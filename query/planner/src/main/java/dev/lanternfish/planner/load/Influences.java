@@ -179,7 +179,7 @@ final class Influences {
 
   private Influence ofSubquery(Term.Subquery subquery) {
     Influence rows = ofRows(subquery.query());
-    Influence all = rows.and(of(subquery.value()));
+    Influence all = overRows(rows).and(of(subquery.value()));
     Set<Variable> outer = Rels.free(subquery.query());
     if (!rows.has(Trait.OTHER_FILES)) {
       return outer.isEmpty() && !rows.has(Trait.TARGET) ? all.with(Trait.LIST) : all;
@@ -494,7 +494,11 @@ final class Influences {
           value.withoutPicks().and(arguments.has(Trait.FIELD) ? pick.mapPicks(Pick::ofRows) : pick);
     }
     boolean keepsOrder = call.function.matches("min|max|avg|(first|last|any)_value");
-    return value.asCause().and(keepsOrder ? arguments.trend() : Trends.UNKNOWN);
+    return overRows(value).asCause().and(keepsOrder ? arguments.trend() : Trends.UNKNOWN);
+  }
+
+  private static Influence overRows(Influence rows) {
+    return rows.has(Trait.DUE) ? rows.with(Trait.DUE_ROWS) : rows;
   }
 
   private List<Picks.Key> ranking(Summary call) {

@@ -14,6 +14,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.load.Influence.Trait;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
@@ -58,13 +59,18 @@ public record NewFiles(
         statement, node -> node instanceof Rel.Scan scan && scan.source().equals(target));
   }
 
-  /** Whether a statement leaves out rows that are later than {@code now()}. */
+  /**
+   * Whether a statement leaves out rows that are later than {@code now()}, or may keep the target's
+   * values in place of theirs.
+   */
   public boolean rejectsLaterRows(Query statement) {
     var influences = new Influences(this);
-    return influences
-        .ofRows(statement.rel())
-        .and(influences.of(statement.outputs()))
-        .has(Influence.Trait.DUE);
+    return influences.ofRows(statement.rel()).has(Trait.DUE)
+        || statement.outputs().stream()
+            .map(influences::of)
+            .anyMatch(
+                value ->
+                    value.has(Trait.DUE_ROWS) || (value.has(Trait.DUE) && value.has(Trait.TARGET)));
   }
 
   public Query countRows(Set<String> tags) {

@@ -19,7 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.OptionalInt;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongPredicate;
@@ -266,14 +266,15 @@ final class CsvFile implements TextFile {
               .formatted(
                   others.areEarlierLoads() ? "files that were loaded before" : "other files"));
     }
-    OptionalInt renamed = others.findRenamed(names);
+    Optional<Rename> renamed =
+        Rename.find(withoutRepeats(first), withoutRepeats(names), others.read());
     if (renamed.isPresent()
         && !settled.flag(FileColumns.UNION_BY_NAME, false)
         && others.mustFit().getAsBoolean()) {
       throw Line.malformed(
           headerLine,
           "the header has \"%s\" where earlier files had \"%s\", which would be NULL; if it was renamed, read the new name, and otherwise give union_by_name => true"
-              .formatted(names.get(renamed.getAsInt()), others.names().get(renamed.getAsInt())));
+              .formatted(renamed.get().to(), renamed.get().from()));
     }
     if (!all.containsAll(names)) {
       throw Line.malformed(

@@ -55,7 +55,13 @@ public record Feed(
   }
 
   ScanSource.Files continuedBy(ScanSource.Files source) {
-    return addTo(source, EARLIER);
+    ScanSource.Files continued = addTo(source, EARLIER);
+    if (header == null && source.format() == ScanSource.Format.CSV) {
+      for (Column column : columns) {
+        continued = continued.withOption(Note.MAY_BE_RENAMED.key(column), "");
+      }
+    }
+    return continued;
   }
 
   /** This feed after a source that continues it, whose new columns come last. */

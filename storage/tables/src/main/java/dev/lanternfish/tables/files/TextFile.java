@@ -8,10 +8,8 @@ import dev.lanternfish.tables.text.TypeGuess;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalInt;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One open file of read_csv or read_json. */
@@ -31,20 +29,7 @@ sealed interface TextFile permits CsvFile, JsonFile {
    *     had
    */
   record Others(
-      List<String> names, boolean areEarlierLoads, BooleanSupplier mustFit, List<String> read) {
-    /**
-     * Where a header has a name that is not read in the place of one that is. A new name came last,
-     * so one that merely moved up, and is followed by others, shows a dropped column.
-     */
-    OptionalInt findRenamed(List<String> header) {
-      List<String> kept = names.stream().filter(header::contains).toList();
-      return IntStream.range(0, kept.size())
-          .filter(i -> read.contains(names.get(i)) && !header.contains(names.get(i)))
-          .filter(i -> !read.contains(header.get(i)))
-          .filter(i -> i == header.size() - 1 || !header.get(i).equals(kept.get(i)))
-          .findFirst();
-    }
-  }
+      List<String> names, boolean areEarlierLoads, BooleanSupplier mustFit, List<String> read) {}
 
   /**
    * The rows, each with a field for each of the columns.

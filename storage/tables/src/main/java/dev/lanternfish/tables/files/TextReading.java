@@ -120,8 +120,7 @@ record TextReading(Scan scan, TextOptions options) {
   private Lines lines(ScanSource.File stored, TextFile file) {
     List<Column> columns = FileNaming.written(source());
     int own = PathColumns.ownColumns(source());
-    Feed feed = Feed.before(source()).orElse(Feed.NONE);
-    List<String> earlier = feed.expectedOf(source());
+    List<String> earlier = Feed.before(source()).orElse(Feed.NONE).expectedOf(source());
     List<Column> ofFirstFile =
         columns.subList(0, (int) Math.min(own, options.count(FIRST_WIDTH, own)));
     Lines lines =
@@ -131,12 +130,10 @@ record TextReading(Scan scan, TextOptions options) {
                 earlier.isEmpty() ? Lists.transform(ofFirstFile, Column::name) : earlier,
                 !earlier.isEmpty(),
                 () -> FileListing.isLoaded(source(), stored),
-                feed.header() != null || earlier.isEmpty()
-                    ? List.of()
-                    : IntStream.range(0, own)
-                        .filter(scan.columns()::contains)
-                        .mapToObj(i -> columns.get(i).name())
-                        .toList()),
+                IntStream.range(0, own)
+                    .filter(i -> source().has(Note.READ, source().columns().get(i)))
+                    .mapToObj(i -> columns.get(i).name())
+                    .toList()),
             IntStream.range(0, own).allMatch(scan.columns()::contains));
     return own == columns.size()
         ? lines

@@ -2,6 +2,7 @@ package dev.lanternfish.tables.text;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.HashMultiset;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.util.Arrays;
@@ -75,10 +76,17 @@ public record Line(
   /**
    * Whether it is the header of a file that was joined to the end of another. Only a byte-order
    * mark proves that, so the option {@code repeated_header} must decide about any other such line.
-   * In a single column that is by default a value, as in a list of words.
+   * In a single column that is by default a value, as in a list of words. A header in another order
+   * cannot be skipped, since the values below it are in that order too.
    */
   public boolean isHeaderAgain(List<String> header, TextOptions options) {
     if (!repeats(header)) {
+      if (reorders(header)
+          && (!options.has("repeated_header") || options.skips("repeated_header"))) {
+        throw malformed(
+            number,
+            "this is the header again, with the columns in another order; load the joined files one by one, or give the option repeated_header 'keep' if such a row is data");
+      }
       return false;
     }
     if (options.has("repeated_header")) {
@@ -102,6 +110,17 @@ public record Line(
         && name(first).equals(header.getFirst())
         && !isEmpty()
         && withoutEmptyFieldsAfter(header.size()).names().equals(header);
+  }
+
+  /** Two names must have letters: under the header {@code 0,1} of pandas, {@code 1,0} is data. */
+  private boolean reorders(List<String> header) {
+    String first = requireNonNullElse(fields.getFirst(), "");
+    return header.stream().anyMatch(name -> first.length() <= name.length() + MOST_PADDING)
+        && header.contains(name(first))
+        && HashMultiset.create(withoutEmptyFieldsAfter(header.size()).names())
+            .equals(HashMultiset.create(header))
+        && header.stream().filter(name -> name.codePoints().anyMatch(Character::isLetter)).count()
+            > 1;
   }
 
   /** For a row of delimiters alone, which is NULLs to PostgreSQL and layout to a spreadsheet. */

@@ -569,6 +569,9 @@ class LaterLoadsTest {
         "INSERT INTO t SELECT id FROM @ JOIN (SELECT id FROM bound WHERE since <= now()) b USING (id)",
         "WITH clock AS (SELECT now() AS upto) INSERT INTO t SELECT id FROM @, clock WHERE since <= upto",
         "INSERT INTO t SELECT min(id) FILTER (WHERE since <= now()) FROM @ GROUP BY id",
+        "INSERT INTO t SELECT min(CASE WHEN since <= now() THEN id END) FROM @ GROUP BY id",
+        "INSERT INTO t SELECT (SELECT id FROM bound b WHERE b.id = n.id AND b.since <= now()) FROM @ n",
+        "MERGE INTO t USING @ n ON false WHEN NOT MATCHED AND since <= now() THEN INSERT VALUES (n.id)",
         "MERGE INTO t USING @ n ON t.id = n.id WHEN MATCHED THEN DELETE WHEN NOT MATCHED AND since <= now() THEN INSERT VALUES (n.id)"
       })
   void aFileThatArrivedSinceBeginIsNotJudgedByItsTime(String shape) throws Exception {
@@ -606,6 +609,33 @@ class LaterLoadsTest {
     sql.run(load("id, now()", "json", "") + " WHERE " + test);
     assertThat(stored("body::timestamptz = now()")).isEqualTo("true");
     sql.run("COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO t SELECT id, (since < now())::text FROM @",
+        "INSERT INTO t SELECT id, CASE WHEN since <= now() THEN since ELSE now() END FROM @",
+        "INSERT INTO t SELECT * FROM (SELECT id, (since < now())::text FROM @) n RETURNING id",
+        "MERGE INTO t USING @ n ON t.id = n.id WHEN NOT MATCHED THEN INSERT VALUES (n.id, (since < now())::text)"
+      })
+  void aComparisonWithNowThatOnlyGivesAValueStopsNoLoad(String shape) throws Exception {
+    sql.run("CREATE TABLE bound (id bigint, since timestamptz)");
+    sql.run("BEGIN; SELECT FROM bound");
+    deliverNow(1, "1");
+    sql.run(shape.replace("@", call("json", "", "")) + "; COMMIT");
+    assertThat(stored("id")).isEqualTo("1");
+  }
+
+  @Test
+  void oneThatChoosesBetweenTheFilesValueAndTheTablesDoes() throws Exception {
+    sql.run("CREATE TABLE bound (id bigint, since timestamptz); INSERT INTO t VALUES (1)");
+    sql.run("BEGIN; SELECT FROM bound");
+    deliverNow(1, "1");
+    String update =
+        "MERGE INTO t USING %s n ON n.id = t.id WHEN MATCHED THEN UPDATE SET amount = CASE WHEN since <= now() THEN n.id ELSE t.amount END";
+    assertFails(sql, update.formatted(call("json", "", "")), "40001");
+    sql.run("ROLLBACK");
   }
 
   @Test
