@@ -508,6 +508,12 @@ final class RouteQueue
     if (!sight.isEmpty() && !inUse) {
       sight.giveUp(this::requeue);
     }
+    sight.skipRoutineIfUnanswered(now);
+    if (!sight.isEmpty()
+        && trouble(now) instanceof Health.Trouble trouble
+        && trouble.kind() != Health.Kind.THROTTLED) {
+      sight.skipRoutine();
+    }
     attribution.heldForLength().forEach(call -> siblings.passOn(call, this));
     if (!inUse) {
       for (Call call :
@@ -581,8 +587,11 @@ final class RouteQueue
     if (group.isInherited()) {
       Replies.inherited(group, outcome);
     } else if (sight.owns(group)) {
+      boolean counts = answered || !sight.isOnlyRoutine();
       sight.replied(outcome);
-      replies.ended(group, outcome, now);
+      if (counts) {
+        replies.ended(group, outcome, now);
+      }
     } else {
       adoptIdle(group);
       probes.ended(group, outcome);
@@ -607,7 +616,7 @@ final class RouteQueue
   @Override
   public void lost(CallGroup group, String cause, long now) {
     closeOut(group, false, false);
-    if (!group.isInherited()) {
+    if (!group.isInherited() && !(sight.owns(group) && sight.isOnlyRoutine())) {
       adoptIdle(group);
       replies.lost(group, cause, now);
     }

@@ -34,6 +34,7 @@ import org.jspecify.annotations.Nullable;
 final class SightCheck {
   private static final long TRUSTED_FOR = MINUTES.toNanos(10);
   private static final long PAUSE_AFTER_A_FAULT = SECONDS.toNanos(1);
+  private static final long ROUTINE_PATIENCE = SECONDS.toNanos(15);
   private static final int MOST_FAULTS = 5;
   private static final int LEAST_FILE_TOKENS = 32;
   private static final byte[] TEXT =
@@ -78,6 +79,8 @@ final class SightCheck {
   private boolean flexWorks;
 
   private long notBefore = Long.MIN_VALUE;
+  private long unansweredSince = Long.MAX_VALUE;
+  private long skipRoutineAt = Long.MAX_VALUE;
   private MediaType tested = MediaType.PNG;
 
   /** Whether the probes began before any bill lacked its file, and so cannot clear one. */
@@ -139,6 +142,24 @@ final class SightCheck {
     release(Held::routine);
   }
 
+  /** Whether no held value's bill lacks its file. A probe that fails then proves no trouble. */
+  boolean isOnlyRoutine() {
+    return held.values().stream().allMatch(Held::routine);
+  }
+
+  /** Skipping earns the gateway no trust, so its next value brings another probe. */
+  void skipRoutineIfUnanswered(long now) {
+    if (!open && now >= skipRoutineAt) {
+      skipRoutineAt = Long.MAX_VALUE;
+      skipRoutine();
+    }
+  }
+
+  private void resetPatience() {
+    unansweredSince = Long.MAX_VALUE;
+    skipRoutineAt = Long.MAX_VALUE;
+  }
+
   /** The gateway cannot be checked for now, so the values in doubt go unused. */
   void giveUp(Consumer<Call> askAgain) {
     skipRoutine();
@@ -158,7 +179,7 @@ final class SightCheck {
 
   /** Whether an ordinary probe must first show that the gateway works. */
   boolean needsControl() {
-    return faulted;
+    return faulted && !isOnlyRoutine();
   }
 
   CallGroup nextProbe(boolean mayUseFlex) {
@@ -200,6 +221,8 @@ final class SightCheck {
       open = false;
       faulted = true;
       flexWorks = false;
+      unansweredSince = Math.min(unansweredSince, site.loop().nanos());
+      skipRoutineAt = unansweredSince + ROUTINE_PATIENCE;
       notBefore = site.loop().nanos() + PAUSE_AFTER_A_FAULT;
     }
   }
@@ -230,6 +253,7 @@ final class SightCheck {
 
   private void compare(Sight sight) {
     sights.add(sight);
+    resetPatience();
     faultsAmongAnswers = 0;
     // With no bill to go by, only the model's own word convicts.
     if (sights.getFirst().says(ProbeMedia.wordOn(tested, false))
@@ -262,6 +286,7 @@ final class SightCheck {
 
   private void trust() {
     sights.clear();
+    resetPatience();
     faultsAmongAnswers = 0;
     long until = site.loop().nanos() + TRUSTED_FOR;
     remote.checkedUntil.put(tested, until);

@@ -106,14 +106,16 @@ class DoubtfulAnswersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"PNG", "PDF"})
-  void aGatewayThatDropsAttachmentsIsToldFromOneThatCountsNone(MediaType type) throws Exception {
+  @CsvSource({"PNG, false", "PDF, false", "PNG, true", "PDF, true"})
+  void aGatewayThatDropsAttachmentsIsToldFromOneThatCountsNone(MediaType type, boolean sawAtFirst) throws Exception {
     define("temperature = 0");
     byte[] file = Media.sample(type, "an invoice");
     String query =
         "SELECT ai_summarize('t' || i, attachments => decode('%s', 'hex')) FROM generate_series(1, 20) i ORDER BY i"
             .formatted(HexFormat.of().formatHex(file));
-    sql.run(query.replace("'t'", "'before it went blind'"));
+    if (sawAtFirst) {
+      sql.run(query.replace("'t'", "'before it went blind'"));
+    }
     gateway.client().configure(Map.of("drop_media", true));
     sql.run("SET model_error_policy = 'null'");
     assertThatThrownBy(() -> sql.run(query)).hasMessageContaining("does not see");
@@ -223,6 +225,39 @@ class DoubtfulAnswersTest {
       sql.run(aboutPictures(1));
       assertThat(arrivals).hasValue(2);
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"429, 429", "500, 400"})
+  void aRoutineCheckThatGetsNoAnswerCostsNoRow(int toProbesOfSight, int toOtherProbes)
+      throws Exception {
+    var billedRows = new AtomicInteger();
+    try (var closing =
+        new ScriptedGateway(
+            request -> {
+              if (request.body().toString().contains("Read the text of picture")) {
+                billedRows.incrementAndGet();
+                return billingText(request, "a scan", 1000);
+              }
+              return new Reply(
+                  isProbeOfSight(request) ? toProbesOfSight : toOtherProbes,
+                  Map.of("error", Map.of("message", "no")));
+            })) {
+      defineAt(closing);
+      assertThat(sql.rows(aboutPictures(5))).hasSize(5).containsOnly(List.of("a scan"));
+      assertThat(billedRows).hasValue(5);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {429, 503})
+  void aBlindGatewayIsFoundThoughItIsBusy(int status) throws Exception {
+    var probes = new AtomicInteger();
+    assertFoundBlind(
+        request ->
+            isProbeOfSight(request) && probes.incrementAndGet() % 2 == 1
+                ? new Reply(status, Map.of())
+                : billingText(request, "NONE", 1000));
   }
 
   @Test

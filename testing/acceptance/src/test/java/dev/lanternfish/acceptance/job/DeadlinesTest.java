@@ -587,12 +587,15 @@ class DeadlinesTest {
     await().atMost(Duration.ofMinutes(1)).until(() -> requestsAtProvider() > 0);
     sql.run("ALTER MODEL small SET (name = 'quill-2')");
     CLUSTER.nodes().nodes(Member.Role.COORDINATOR).getFirst().kill();
-    await().atMost(Duration.ofMinutes(1)).until(() -> stats().batches.open == 0);
-    long before = stats().batches.billedLines;
-    configure(Map.of("batch_median", "1ms"));
-
-    CLUSTER.nodes().up();
-    sql = CLUSTER.connect();
+    long before;
+    try {
+      await().atMost(Duration.ofMinutes(1)).until(() -> stats().batches.open == 0);
+      before = stats().batches.billedLines;
+      configure(Map.of("batch_median", "1ms"));
+    } finally {
+      CLUSTER.nodes().up();
+      sql = CLUSTER.connect();
+    }
     sql.run("WAIT FOR JOB " + job);
 
     assertThat(stats().batches.billedLines).isEqualTo(before + DISTINCT_TEXTS);
