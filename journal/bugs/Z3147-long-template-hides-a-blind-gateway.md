@@ -14,5 +14,6 @@ The check of [Z2150](Z2150-dropped-attachment-is-answered.md) started only if a 
 **Open.**
 - *Under a LIMIT or a budget.* With `LIMIT 1` or `max_model_calls = 1` a statement may make one call. A sound gateway that bills 1,000 tokens for the picture, and a blind one that bills them for its template, can answer it with the same bytes. The first statement must succeed and the second must fail. A larger budget is no different, since the rows may need all of it.
 - *Between checks.* A gateway that goes blind and bills the same is found only by the next one.
+- *A gateway that answers no probe.* A routine check is [skipped after 15 s](Z4444-throttled-routine-probe-holds-answers.md), or in an outage, and the answers are used.
 - *A model that guesses.* Three different wrong words at equal bills can come from a blind model, or from a weak one behind a gateway that counts only text.
 - *Recordings.* They are not checked. That needs probes with speech, and a real model to try them on: one that calls a tone no recording would be refused for good.

@@ -107,7 +107,8 @@ class DoubtfulAnswersTest {
 
   @ParameterizedTest
   @CsvSource({"PNG, false", "PDF, false", "PNG, true", "PDF, true"})
-  void aGatewayThatDropsAttachmentsIsToldFromOneThatCountsNone(MediaType type, boolean sawAtFirst) throws Exception {
+  void aGatewayThatDropsAttachmentsIsToldFromOneThatCountsNone(MediaType type, boolean sawAtFirst)
+      throws Exception {
     define("temperature = 0");
     byte[] file = Media.sample(type, "an invoice");
     String query =
