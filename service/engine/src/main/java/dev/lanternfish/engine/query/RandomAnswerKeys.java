@@ -1,10 +1,12 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.plan.logical.Assignment;
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.base.Suppliers;
 import dev.lanternfish.catalog.RelationEntry;
-import dev.lanternfish.catalog.RelationEntry.FilesKnownByName;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.plan.ScanSource;
@@ -31,6 +33,18 @@ import java.util.stream.Stream;
  * 0.4.0 knew it by its name, and the files that it read stay so, or they would be paid for again.
  */
 final class RandomAnswerKeys {
+  /**
+   * The outside files whose rows keep the keys that 0.4.0 gave their random answers, which leave
+   * out the folder.
+   *
+   * @param paths a hash of each one's
+   * @param until when that release last read them, in microseconds
+   */
+  record FilesKnownByName(List<Long> paths, long until) {
+    /** For a view that has no key of that release at all. */
+    static final FilesKnownByName NONE = new FilesKnownByName(List.of(), 0);
+  }
+
   private final StatementScope scope;
   private final RelationEntry.Materialized view;
   private final Table table;
@@ -51,12 +65,20 @@ final class RandomAnswerKeys {
         : plan;
   }
 
-  /** For the next refresh, after one with these calls. */
-  FilesKnownByName toKeep(List<CallSite> sites) {
-    if (sites.stream().anyMatch(CallSite::keyedByRow)) {
-      return knownByName.get();
+  /** Notes with the answers, which may outlast the view, how a refresh has keyed these calls. */
+  void keep(List<CallSite> sites) {
+    FilesKnownByName before = kept();
+    FilesKnownByName after =
+        sites.stream().anyMatch(CallSite::keyedByRow)
+            ? knownByName.get()
+            : Objects.requireNonNullElse(before, FilesKnownByName.NONE);
+    if (!after.equals(before)) {
+      scope.change(catalog -> ViewFiles.noteKeys(catalog, view.answers(), after));
     }
-    return view.knownByName() instanceof FilesKnownByName kept ? kept : FilesKnownByName.NONE;
+  }
+
+  private @Nullable FilesKnownByName kept() {
+    return answers().map(ViewFiles.Answers::knownByName).orElse(null);
   }
 
   private Optional<EarlierKeys> earlierKeys() {
@@ -66,11 +88,11 @@ final class RandomAnswerKeys {
   }
 
   private Optional<ViewFiles.Answers> answers() {
-    return new ViewFiles(scope.services()).answersOf(view);
+    return new ViewFiles(scope.services()).answersOf(view, scope.catalog());
   }
 
   private FilesKnownByName find() {
-    if (answers().filter(ViewFiles.Answers::byPath).isPresent()) {
+    if (FilesKnownByName.NONE.equals(kept())) {
       return FilesKnownByName.NONE;
     }
     if (scope.caller().isEarlierJob()) {
@@ -79,7 +101,7 @@ final class RandomAnswerKeys {
     if (scope.caller().settings().models().cache() == ModelSettings.Cache.OFF) {
       return FilesKnownByName.NONE;
     }
-    if (view.knownByName() instanceof FilesKnownByName kept) {
+    if (kept() instanceof FilesKnownByName kept) {
       return kept.paths().isEmpty() ? kept : next(kept, reads());
     }
     return first(reads(), table.changed().map(RandomAnswerKeys::micros).orElse(-1L));
@@ -113,8 +135,17 @@ final class RandomAnswerKeys {
 
   /** The outside files of each scan. */
   private List<List<ScanSource.File>> reads() {
-    return ViewReuse.nodes(query.rel()).stream()
-        .map(node -> node instanceof Rel.Scan scan ? filesOf(scan) : List.<ScanSource.File>of())
+    return scans(query).stream().map(this::filesOf).toList();
+  }
+
+  static List<Rel.Scan> scans(Query query) {
+    Rel withOutputs =
+        Rels.compute(
+            query.rel(),
+            query.outputs().stream().map(output -> Assignment.of("output", output)).toList());
+    return ViewReuse.nodes(withOutputs).stream()
+        .filter(Rel.Scan.class::isInstance)
+        .map(Rel.Scan.class::cast)
         .toList();
   }
 

@@ -150,8 +150,10 @@ public final class Refresh implements Submitter, CarryOver {
                 files.write(pieces),
                 withData,
                 scope.context().asker(),
-                ViewReuse.of(bound.query(), sites, state != null),
-                withData ? keys.toKeep(sites) : view.knownByName()));
+                ViewReuse.of(bound.query(), sites, state != null)));
+    if (withData) {
+ keys.keep(sites);
+ }
     scope.changeRelation(
         entry,
         latest -> {

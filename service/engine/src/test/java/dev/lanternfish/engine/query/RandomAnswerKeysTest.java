@@ -1,8 +1,14 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Variable;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.catalog.RelationEntry.FilesKnownByName;
+import dev.lanternfish.engine.query.RandomAnswerKeys.FilesKnownByName;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.planner.algebra.OriginDraws;
 import java.util.List;
@@ -18,6 +24,16 @@ class RandomAnswerKeysTest {
   private static void assertKnown(FilesKnownByName known, String... paths) {
     assertThat(known.paths())
         .containsExactlyInAnyOrderElementsOf(Stream.of(paths).map(OriginDraws::pathHash).toList());
+  }
+
+  @Test
+  void aSubqueryOfTheSelectListIsARead() {
+    var text = new Variable("t", SqlType.TEXT);
+    var source = new ScanSource.Coordinator("rows", List.of(new Column("t", SqlType.TEXT)));
+    var scan = new Rel.Scan(source, List.of(text), List.of(0));
+    Term list = new Term.Subquery(Term.Subquery.Kind.ARRAY, scan, text);
+
+    assertThat(RandomAnswerKeys.scans(new Query(Rel.ONE_ROW, List.of(list)))).containsExactly(scan);
   }
 
   @Test

@@ -1,5 +1,7 @@
 package dev.lanternfish.acceptance.execution;
 
+import org.junit.jupiter.api.Test;
+import dev.lanternfish.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.acceptance.TestCluster;
@@ -134,5 +136,19 @@ class RandomAnswersOfViewsTest {
     sql.run("DELETE FROM s WHERE id IN (1, 6)");
     sql.run("OPTIMIZE s");
     assertThat(callsOf(refresh)).isZero();
+  }
+
+  @Test
+  @KnownBug("Z4463")
+  void anAnswerAboutACorrelatedUnionIsKept() throws Exception {
+    createTables();
+    String union = "SELECT n FROM d WHERE n = s.k UNION SELECT n FROM d WHERE n = s.k + 1";
+    sql.run(
+        "CREATE MATERIALIZED VIEW jokes AS SELECT id, a FROM s, LATERAL (SELECT %s || id AS a FROM (%s) u) x"
+            .formatted(JOKE, union));
+    sql.run("DELETE FROM s WHERE id = 1");
+    sql.run("OPTIMIZE s");
+
+    assertThat(callsOf("REFRESH MATERIALIZED VIEW jokes")).isZero();
   }
 }

@@ -1,0 +1,8 @@
+# Z4463. A materialized view replaces its random answers about a correlated UNION or INTERSECT
+Status: open
+Found by: an independent tester (a model), on the fix of Z4201
+Test: `RandomAnswersOfViewsTest.anAnswerAboutACorrelatedUnionIsKept`
+
+What [Z4201](Z4201-view-replaces-random-answers-of-subqueries.md) leaves, and the same in 0.4.0. Each refresh bought and replaced all six answers, though no table had changed. `UNION ALL`, `DISTINCT` and `GROUP BY` keep theirs.
+
+By the code, the origin of such a row is all of the set's columns, among them the outer row's number, which differs between runs. Only a grouping swaps that for the lasting digest. No fix was tried: each branch would have to pass the digest on.
