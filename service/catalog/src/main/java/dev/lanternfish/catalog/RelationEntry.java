@@ -95,11 +95,7 @@ public record RelationEntry(
       boolean unfilled,
       @Nullable String asker,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AnswerReuse reuse) {
-    public Materialized refreshed(
-        String key,
-        boolean withData,
-        String by,
-        AnswerReuse found) {
+    public Materialized refreshed(String key, boolean withData, String by, AnswerReuse found) {
       return new Materialized(query, answers, key, !withData, withData ? by : asker, found);
     }
 

@@ -1,8 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.plan.logical.Assignment;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
 import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.base.Suppliers;
@@ -10,6 +7,7 @@ import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.PlannedQuery;
@@ -22,11 +20,13 @@ import dev.lanternfish.tables.spi.Split;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a materialized view's random answers to their rows. An outside file is known by its path.

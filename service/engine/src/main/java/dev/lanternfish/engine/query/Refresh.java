@@ -152,8 +152,8 @@ public final class Refresh implements Submitter, CarryOver {
                 scope.context().asker(),
                 ViewReuse.of(bound.query(), sites, state != null)));
     if (withData) {
- keys.keep(sites);
- }
+      keys.keep(sites);
+    }
     scope.changeRelation(
         entry,
         latest -> {

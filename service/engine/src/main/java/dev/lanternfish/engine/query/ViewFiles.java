@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.engine.query.RandomAnswerKeys.FilesKnownByName;
 import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -15,6 +14,7 @@ import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.engine.query.RandomAnswerKeys.FilesKnownByName;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.sql.syntax.QualifiedName;
@@ -236,7 +236,12 @@ public final class ViewFiles {
             Answers.KEYSPACE,
             answers.view(),
             new Answers(
-                answers.view(), generation, answers.claimed(), answers.askers(), answers.byRow(), files));
+                answers.view(),
+                generation,
+                answers.claimed(),
+                answers.askers(),
+                answers.byRow(),
+                files));
       }
     }
   }

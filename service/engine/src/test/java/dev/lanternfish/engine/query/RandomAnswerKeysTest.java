@@ -1,15 +1,15 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.core.type.Column;
-import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.plan.logical.Query;
-import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.plan.logical.Variable;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.query.RandomAnswerKeys.FilesKnownByName;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.OriginDraws;
 import java.util.List;
 import java.util.stream.Stream;

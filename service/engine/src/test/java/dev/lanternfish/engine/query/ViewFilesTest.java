@@ -73,8 +73,7 @@ class ViewFilesTest {
     var query = new RelationEntry.View("SELECT 1", List.of(), List.of(), List.of());
     var view =
         new RelationEntry.Stored(
-            new RelationEntry.Materialized(
-                query, claim(live, now), current, false, null, null));
+            new RelationEntry.Materialized(query, claim(live, now), current, false, null, null));
     Access access = Access.ownedBy("ana");
     Edit define =
         draft -> {
