@@ -14,5 +14,5 @@ So the aim is to fail only where every plan must run the subquery.
 That raised the missing error in 37 of the tests' cases, but later passes could no longer move conditions across the join. Right queries paid more ([Z4440](Z4440-negative-count-rule-costs-calls.md)) or failed ([Z4441](Z4441-lateral-on-does-not-spare-a-count.md)). Both are worse than the missing error, so all of it was undone. The test of looked-up counts went too, though no fault was shown in it.
 Another attempt should test the counts after conditions and calls have their places, and leave the kinds of joins alone.
 
-**Kept.** The tests found the opposite fault: `LATERAL (SELECT * FROM (... LIMIT n) l WHERE n > 0)` failed for a negative `n`, where PostgreSQL gives rows. A count is no longer tested early below a condition on the outer row or a `LIMIT 0`, unless the plan of 0.4.0 must stay for its paid answers.
+**Kept.** The tests found the opposite fault: `LATERAL (SELECT * FROM (... LIMIT n) l WHERE n > 0)` failed for a negative `n`, where PostgreSQL gives rows. A count is no longer tested early below a condition on the outer row or a `LIMIT 0`. No release had that fault.
 The cost: if such a condition lets the negative count through, as `n < 1` does, it too fails only if there is a row to limit.

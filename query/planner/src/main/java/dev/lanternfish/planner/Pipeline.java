@@ -193,7 +193,7 @@ record Pipeline(
         each("SealViews", SealViews::apply),
         // Filters go down before decorrelation, which copies them with the outer rows.
         PUSH_DOWN_FILTERS,
-        whole("CheckRowCounts", rel -> CheckRowCounts.apply(rel, keepsPlan)),
+        whole("CheckRowCounts", CheckRowCounts::apply),
         each("RaiseCostlyExists.laterals", RaiseCostlyExists::laterals),
         withDemand(
             "SubqueryByRow",

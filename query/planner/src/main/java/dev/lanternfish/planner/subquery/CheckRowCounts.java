@@ -30,14 +30,9 @@ import java.util.stream.Stream;
 public final class CheckRowCounts {
   private CheckRowCounts() {}
 
-  /**
-   * @param keepsPlan whether paid answers are found only by the plan that 0.4.0 made
-   */
-  public static Rel apply(Rel rel, boolean keepsPlan) {
+  public static Rel apply(Rel rel) {
     return whereSureToRun(
-        rel,
-        node ->
-            node instanceof Rel.Join join && (keepsPlan || !maySpare(join)) ? ofJoin(join) : node);
+        rel, node -> node instanceof Rel.Join join && !maySpare(join) ? ofJoin(join) : node);
   }
 
   /** Tests a count that needs no outer row inside its own subquery, which runs in any case. */
