@@ -154,6 +154,13 @@ class NegativeCountsTest {
     aCountThatIsLookedUpFailsIfItsRowsAreNeeded(query);
   }
 
+  @Test
+  @KnownBug("Z4365")
+  void norIfItsOnLeavesTheRowOutByAnotherColumn() {
+    aCountDoesNoHarmIfItsSubqueryCanBeSpared(
+        "SELECT s.id FROM (VALUES (1, 2), (2, -1), (3, 1)) c (id, n) JOIN LATERAL (SELECT id FROM rights ORDER BY 1 LIMIT n) s ON c.id <> 2 WHERE s.id > c.id");
+  }
+
   /** A plain condition rejects every row, so there is nothing to ask. */
   @ParameterizedTest
   @ValueSource(
