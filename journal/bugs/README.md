@@ -119,20 +119,40 @@ Five testers then tried the fixes. Again, every group had regressions.
 | The planner | Z4160 to Z4162 | Z3566, Z3503, and Z3805 under faults |
 | The mends of those, Z3881, Z3843 and Z3548 | Z4180 to Z4183 | The token limit under load after Z4120 |
 
-No tester has tried Z3404 to Z3406, Z3600, Z3601, Z3603, Z1151, Z2037, Z3197, Z3826, Z3580, Z3801, Z4100 to Z4102, Z4161, Z4180, Z4182 or Z4183.
-Nobody has resumed a job of 0.4.0 on the plans that Z3566, Z3580 and Z3805 changed.
+The last three testers took the whole of f607b5d2. Each found bugs that 0.4.0 has too, so more are surely unknown.
+
+| Part | Finds | What held |
+|---|---|---|
+| The core, and the record | Z4200 to Z4204 | Eight runs with 128 faults and new rules for schema changes, token limits and budgets; about 1,000 races of writes and schema changes; ten days of moved clocks |
+| Clients and connectors | Z4220 to Z4227, Z4310 | JDBC beside PostgreSQL, 2,048 raced cancels, about 1,280 filters on outside tables, attachments, and the console on two coordinators |
+| The operator's tools | Z4240 to Z4245 | Upgrades and restores of four releases; half-done jobs of 0.4.0 in 37 shapes, with nothing bought again; backups beside `VACUUM`; nine changes of an API key |
+
+Three testers then tried the fixes. They found twelve regressions, and four fixes were undone for them: those of Z3561, Z3563, K17 and Z3940.
+
+| Fixes | Finds | Not tried |
+|---|---|---|
+| Loads, the readers of files, and Z4243 | Z4420 to Z4422 | Amazon S3, real Hudi tables, zip archives over 4 GB |
+| Z3147, Z2458, Z3561, Z3563, K10, Z3540 | Z4440 to Z4444, Z4365 | The replay of a plain query for K10 |
+| K17, Z3940, Z4200, Z4201, Z4204 | Z4460 to Z4464 | S3, lakes and PostgreSQL as sources |
+
+No tester has aimed at Z3404 to Z3406, Z3600, Z3601, Z3603, Z1151, Z2037, Z3197, Z3826, Z4100 to Z4102, Z4161, Z4180, Z4182 or Z4183.
 
 Leads that nobody has followed:
 
 - Once, on an overloaded machine, 52 calls arrived in a second under a quota of 50 while all nodes were replaced.
 - Once, `system.usage` was 225 calls under `system.jobs`, after a kill, pauses and a cut.
-- `verify` beside `VACUUM ... RETAIN` twice reported missing files of tables, and it ignores a damaged `backup/source.json`.
+- `verify` ignores a damaged `backup/source.json`.
 - A running leader on S3 may write its ledgers into a store that was swapped in under it.
 - The commits that prepare a materialized view or a staged model still ignore a cancel while the store is silent (by reading).
 - Revoking a lake's keys every 1.5 s failed two reads. A missing `sslrootcert` is not named.
 - After an insert, a view's proxy labelled every new text, while its notice said that 45% go to the model.
 - 27 of 375 generated statements over endless lists gave other rows than PostgreSQL. Those that were read leave the order open.
 - A job whose borrowed batches expire buys the rest live.
+- Two spellings of one object in a single `UNION ALL` load it twice. A Hudi file that is named with no pattern is still read.
+- `DECLARE` in a query of several statements fails without `BEGIN`. A finished `DELETE ... RETURNING` portal reports its count again.
+- Joined JSON files with a later byte-order mark, gzip files padded with zeros, zip archives with bzip2 or with a first entry in `xl/`, and a zstd file of one skippable frame are refused.
+- A failed job that is resumed over a day after its `cache_ttl` buys its answers again. Adding a limit for each minute stopped a gateway's calls for 56 s.
+- `id > ALL (SELECT id - 500 ...)` tries every pair.
 - Under uneven reasoning, one data set passed its budget by 21 to 34%, against 1 to 11% in 0.4.0. A gateway that counts refused requests gave 798 answers, against 1,235.
 
 ## Leads of wrong or lost rows that were tried
@@ -273,3 +293,14 @@ A reviewer (a model) read the changes from 3d342936 to 3125b165. It did not read
 | Z3200's test | Narrower: it undoes only writes that were cut off |
 
 Two new generators were narrowed by their authors. `GeneratedDeadlinesTest` lost a shape whose live calls vary with timing, and `ComposedLoadsTest` the shapes of Z3704.
+
+Another reviewer (a model) read the changes from a733e7a9 to e610078e, and the whole history of four tests.
+
+| Test | Verdict |
+|---|---|
+| `JobsTest` | Its wait before the fault had 10 s by default, and has 60. It had failed twice at a load over 100. A new cluster needs 3 s at a load of 30, half of it for its first call |
+| Z3540's test, and the replacement of `leads/view_answers` | As strict. The latter got the reviewer's three further checks, and passes them |
+| `DoubtfulAnswersTest` | It had lost the gateway that is blind from the start. Restored |
+| `StalledLinkTest` | Looser on how long the reason lasts, for a reason that holds, and stricter on the rows |
+| `RealRepliesTest` | Stricter than at 0.4.0, and looser than at 19e3d6c6: three endings of a thought went to Z3202's expected failure when its fix was undone |
+| `SmallHeapTest`, `ApplicantTest` and the rest | As strict, or stricter |
