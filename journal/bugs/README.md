@@ -127,7 +127,7 @@ The last three testers took the whole of f607b5d2. Each found bugs that 0.4.0 ha
 | Clients and connectors | Z4220 to Z4227, Z4310 | JDBC beside PostgreSQL, 2,048 raced cancels, about 1,280 filters on outside tables, attachments, and the console on two coordinators |
 | The operator's tools | Z4240 to Z4245 | Upgrades and restores of four releases; half-done jobs of 0.4.0 in 37 shapes, with nothing bought again; backups beside `VACUUM`; nine changes of an API key |
 
-Three testers then tried the fixes. They found twelve regressions, and four fixes were undone for them: those of Z3561, Z3563, K17 and Z3940.
+Three testers then tried the fixes. They found eleven regressions, and four fixes were undone for them: those of Z3561, Z3563, K17 and Z3940.
 
 | Fixes | Finds | Not tried |
 |---|---|---|
