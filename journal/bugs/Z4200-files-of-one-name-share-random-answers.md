@@ -9,7 +9,7 @@ A view over 20 files named `customer=N/part-0.parquet` had 5 distinct answers fo
 CSV, JSON and other jobs key by the whole path, samples and proxies do since Z2650, and our own tables' names are unique.
 
 **Fix.** The key has the whole path of every outside file, whether or not it has a namesake yet.
-A view from 0.4.0 records, at its next refresh, the files that keep their former keys (`RandomAnswerKeys`). The list is kept with the answers, commits with the refresh, and never grows.
+A view from 0.4.0 records, at its next refresh, the files that keep their former keys (`RandomAnswerKeys`). The list commits with the view, and never grows.
 0.4.0 did not record what it read, so the list takes each file that has no namesake or is no newer than the view's rows, and every file of a job that 0.4.0 started.
 A file with a namesake leaves it when it is rewritten, and a refresh under `model_cache = 'off'` empties it.
 

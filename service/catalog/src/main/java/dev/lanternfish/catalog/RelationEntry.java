@@ -87,6 +87,8 @@ public record RelationEntry(
    * @param unfilled whether that was WITH NO DATA, which earlier releases did not record
    * @param asker whose name is in the keys of its answers: that of its first refresh with data
    * @param reuse that of its last refresh, if that is known
+   * @param knownByName null if 0.4.0 or an earlier release made its last refresh with data, or it
+   *     has had none
    */
   public record Materialized(
       View query,
@@ -94,14 +96,32 @@ public record RelationEntry(
       @Nullable String pieces,
       boolean unfilled,
       @Nullable String asker,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AnswerReuse reuse) {
-    public Materialized refreshed(String key, boolean withData, String by, AnswerReuse found) {
-      return new Materialized(query, answers, key, !withData, withData ? by : asker, found);
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AnswerReuse reuse,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilesKnownByName knownByName) {
+    public Materialized refreshed(
+        String key,
+        boolean withData,
+        String by,
+        AnswerReuse found,
+        @Nullable FilesKnownByName files) {
+      return new Materialized(query, answers, key, !withData, withData ? by : asker, found, files);
     }
 
     Materialized withQuery(View changed) {
-      return new Materialized(changed, answers, pieces, unfilled, asker, reuse);
+      return new Materialized(changed, answers, pieces, unfilled, asker, reuse, knownByName);
     }
+  }
+
+  /**
+   * The outside files whose rows keep the keys that 0.4.0 gave their random answers, which leave
+   * out the folder.
+   *
+   * @param paths a hash of each one's
+   * @param until when that release last read them, in microseconds
+   */
+  public record FilesKnownByName(List<Long> paths, long until) {
+    /** For a view that has no key of that release at all. */
+    public static final FilesKnownByName NONE = new FilesKnownByName(List.of(), 0);
   }
 
   /** When a materialized view that computes the same rows again is sure to pay nothing. */

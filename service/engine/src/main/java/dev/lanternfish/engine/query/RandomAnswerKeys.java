@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import com.google.common.base.Suppliers;
 import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.RelationEntry.FilesKnownByName;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.plan.ScanSource;
@@ -20,31 +21,17 @@ import dev.lanternfish.tables.spi.Split;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Gives a materialized view's random answers to their rows. An outside file is known by its path.
  * 0.4.0 knew it by its name, and the files that it read stay so, or they would be paid for again.
  */
 final class RandomAnswerKeys {
-  /**
-   * The outside files whose rows keep the keys that 0.4.0 gave their random answers, which leave
-   * out the folder.
-   *
-   * @param paths a hash of each one's
-   * @param until when that release last read them, in microseconds
-   */
-  record FilesKnownByName(List<Long> paths, long until) {
-    /** For a view that has no key of that release at all. */
-    static final FilesKnownByName NONE = new FilesKnownByName(List.of(), 0);
-  }
-
   private final StatementScope scope;
   private final RelationEntry.Materialized view;
   private final Table table;
@@ -65,20 +52,12 @@ final class RandomAnswerKeys {
         : plan;
   }
 
-  /** Notes with the answers, which may outlast the view, how a refresh has keyed these calls. */
-  void keep(List<CallSite> sites) {
-    FilesKnownByName before = kept();
-    FilesKnownByName after =
-        sites.stream().anyMatch(CallSite::keyedByRow)
-            ? knownByName.get()
-            : Objects.requireNonNullElse(before, FilesKnownByName.NONE);
-    if (!after.equals(before)) {
-      scope.change(catalog -> ViewFiles.noteKeys(catalog, view.answers(), after));
+  /** For the next refresh, after one with these calls. */
+  FilesKnownByName toKeep(List<CallSite> sites) {
+    if (sites.stream().anyMatch(CallSite::keyedByRow)) {
+      return knownByName.get();
     }
-  }
-
-  private @Nullable FilesKnownByName kept() {
-    return answers().map(ViewFiles.Answers::knownByName).orElse(null);
+    return view.knownByName() instanceof FilesKnownByName kept ? kept : FilesKnownByName.NONE;
   }
 
   private Optional<EarlierKeys> earlierKeys() {
@@ -88,11 +67,11 @@ final class RandomAnswerKeys {
   }
 
   private Optional<ViewFiles.Answers> answers() {
-    return new ViewFiles(scope.services()).answersOf(view, scope.catalog());
+    return new ViewFiles(scope.services()).answersOf(view);
   }
 
   private FilesKnownByName find() {
-    if (FilesKnownByName.NONE.equals(kept())) {
+    if (answers().filter(ViewFiles.Answers::byPath).isPresent()) {
       return FilesKnownByName.NONE;
     }
     if (scope.caller().isEarlierJob()) {
@@ -101,7 +80,7 @@ final class RandomAnswerKeys {
     if (scope.caller().settings().models().cache() == ModelSettings.Cache.OFF) {
       return FilesKnownByName.NONE;
     }
-    if (kept() instanceof FilesKnownByName kept) {
+    if (view.knownByName() instanceof FilesKnownByName kept) {
       return kept.paths().isEmpty() ? kept : next(kept, reads());
     }
     return first(reads(), table.changed().map(RandomAnswerKeys::micros).orElse(-1L));

@@ -150,10 +150,8 @@ public final class Refresh implements Submitter, CarryOver {
                 files.write(pieces),
                 withData,
                 scope.context().asker(),
-                ViewReuse.of(bound.query(), sites, state != null)));
-    if (withData) {
-      keys.keep(sites);
-    }
+                ViewReuse.of(bound.query(), sites, state != null),
+                withData ? keys.toKeep(sites) : view.knownByName()));
     scope.changeRelation(
         entry,
         latest -> {

@@ -14,7 +14,6 @@ import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
-import dev.lanternfish.engine.query.RandomAnswerKeys.FilesKnownByName;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.sql.syntax.QualifiedName;
@@ -88,7 +87,7 @@ public final class ViewFiles {
    * @param byRow whether its random answers are keyed by their rows' identities. In a generation
    *     from before rows had those they are not, since changing the keys would buy every answer
    *     again.
-   * @param knownByName null if only 0.4.0 or an earlier release has refreshed a view with them
+   * @param byPath whether those keys have always included the folders of outside files
    */
   record Answers(
       String view,
@@ -96,7 +95,7 @@ public final class ViewFiles {
       Instant claimed,
       @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, String> askers,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byRow,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilesKnownByName knownByName) {
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean byPath) {
     static final Keyspace<Answers> KEYSPACE = Keyspace.of("view-answers", Answers.class);
 
     boolean isSetAside() {
@@ -107,7 +106,7 @@ public final class ViewFiles {
     void setAside(CatalogView catalog) {
       String key = view + suffix();
       catalog.remove(KEYSPACE, view);
-      catalog.put(KEYSPACE, key, new Answers(key, generation, claimed, askers, byRow, knownByName));
+      catalog.put(KEYSPACE, key, new Answers(key, generation, claimed, askers, byRow, byPath));
     }
 
     boolean isForAnyOf(Set<String> names) {
@@ -215,35 +214,15 @@ public final class ViewFiles {
               Instant.now(),
               askers,
               kept.map(Answers::byRow).orElse(true),
-              kept.isPresent() ? kept.get().knownByName() : FilesKnownByName.NONE));
+              kept.map(Answers::byPath).orElse(true)));
     };
   }
 
-  /**
-   * @param own the transaction's catalog, which lacks a claim that came after its snapshot
-   */
-  Optional<Answers> answersOf(RelationEntry.Materialized view, CatalogView own) {
-    return Stream.of(own, new CatalogView(log.cached()))
-        .flatMap(catalog -> catalog.list(Answers.KEYSPACE).stream())
-        .filter(answers -> answers.generation() == view.answers())
-        .findFirst();
-  }
-
-  static void noteKeys(CatalogView catalog, long generation, FilesKnownByName files) {
-    for (Answers answers : catalog.list(Answers.KEYSPACE)) {
-      if (answers.generation() == generation) {
-        catalog.put(
-            Answers.KEYSPACE,
-            answers.view(),
-            new Answers(
-                answers.view(),
-                generation,
-                answers.claimed(),
-                answers.askers(),
-                answers.byRow(),
-                files));
-      }
-    }
+  Optional<Answers> answersOf(RelationEntry.Materialized view) {
+    return new CatalogView(log.cached())
+        .list(Answers.KEYSPACE).stream()
+            .filter(answers -> answers.generation() == view.answers())
+            .findFirst();
   }
 
   /** Notes that a user's refresh has kept its answers under another's name. */
@@ -261,7 +240,7 @@ public final class ViewFiles {
                 answers.claimed(),
                 askers,
                 answers.byRow(),
-                answers.knownByName()));
+                answers.byPath()));
       }
     }
   }

@@ -67,7 +67,7 @@ public final class MaterializedViews {
     relations.createStored(
         name,
         new RelationEntry.Stored(
-            new RelationEntry.Materialized(query, answers, null, true, asker, null)),
+            new RelationEntry.Materialized(query, answers, null, true, asker, null, null)),
         query.columns().stream().map(ColumnDefinition::of).toList(),
         create.options());
     return Optional.of(scope.names().require(name));

@@ -2,9 +2,9 @@ package dev.lanternfish.engine.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.catalog.RelationEntry.FilesKnownByName;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.engine.query.RandomAnswerKeys.FilesKnownByName;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;

@@ -44,23 +44,6 @@ class ViewFilesTest {
   }
 
   @Test
-  void aNewViewOfTheNameFindsHowItsAnswersAreKeyed() {
-    var name = new QualifiedName("public", "again");
-    long generation = claim(name, Instant.now());
-    var known = new RandomAnswerKeys.FilesKnownByName(List.of(7L), 10);
-    Edit note = view -> ViewFiles.noteKeys(view, generation, known);
-    catalog.commit(note::changeOf);
-
-    var query = new RelationEntry.View("SELECT 1", List.of(), List.of(), List.of());
-    var view =
-        new RelationEntry.Materialized(query, claim(name, Instant.now()), null, true, null, null);
-
-    assertThat(files.answersOf(view, new CatalogView(catalog.cached())))
-        .map(ViewFiles.Answers::knownByName)
-        .contains(known);
-  }
-
-  @Test
   void onlyWhatNoViewCanStillUseIsCollected() {
     var live = new QualifiedName("public", "live");
     var failed = new QualifiedName("public", "failed");
@@ -73,7 +56,8 @@ class ViewFilesTest {
     var query = new RelationEntry.View("SELECT 1", List.of(), List.of(), List.of());
     var view =
         new RelationEntry.Stored(
-            new RelationEntry.Materialized(query, claim(live, now), current, false, null, null));
+            new RelationEntry.Materialized(
+                query, claim(live, now), current, false, null, null, null));
     Access access = Access.ownedBy("ana");
     Edit define =
         draft -> {
