@@ -7,12 +7,14 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -227,5 +229,28 @@ class WaitsTest extends Simulated {
     gateway.slowdown = _ -> 0;
     query.finish().assertRight();
     job.finish().assertRight();
+  }
+
+  @Test
+  @KnownBug("Z4500")
+  void aJobNamesAGatewayThatOnlyRefusesItsBadRows() {
+    assertThat(reasonAtAStalledGateway("LONG")).contains("answered none");
+  }
+
+  @Test
+  void aJobNamesAGatewayThatStallsFromItsStart() {
+    assertThat(reasonAtAStalledGateway("row")).contains("answered none");
+  }
+
+  /** One row in 29 begins with the word. A bad one is refused at once. */
+  private String reasonAtAStalledGateway(String word) {
+    start(1, new Quota(100, 0, 0, 0));
+    gateway.slowdown = arrival -> arrival.status == 200 ? 100 : 0;
+    Run job =
+        world
+            .job(IntStream.range(0, 5000).mapToObj(i -> (i % 29 == 0 ? word : "row") + i).toList())
+            .start();
+    world.time.run(35);
+    return job.ledger.waitingFor().orElse("");
   }
 }
