@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
@@ -259,6 +260,34 @@ class DoubtfulAnswersTest {
             isProbeOfSight(request) && probes.incrementAndGet() % 2 == 1
                 ? new Reply(status, Map.of())
                 : billingText(request, "NONE", 1000));
+  }
+
+  /** A worker probes once a second at most, so 12 probes leave time for over 20 rows. */
+  @Test
+  @KnownBug(value = "Z4521", intermittent = true)
+  void aThrottledRoutineCheckDoesNotSlowTheRows() throws Exception {
+    var asked = new AtomicInteger();
+    var probes = new AtomicInteger();
+    try (var throttling =
+            new ScriptedGateway(
+                request -> {
+                  if (isProbeOfSight(request)) {
+                    probes.incrementAndGet();
+                    return new Reply(429, Map.of());
+                  }
+                  asked.addAndGet(probes.get() > 0 ? 1 : 0);
+                  return billingText(request, "a scan", 1000);
+                });
+        Statement statement = sql.connection().createStatement()) {
+      defineAt(throttling);
+      sql.run("ALTER GATEWAY m%d SET (requests_per_second = 5)".formatted(models));
+      var query = new FutureTask<>(() -> statement.execute(aboutPictures(300)));
+      Thread.startVirtualThread(query);
+      await().atMost(Duration.ofMinutes(2)).until(() -> query.isDone() || probes.get() >= 12);
+      statement.cancel();
+
+      assertThat(asked).as("rows asked during %s probes", probes).hasValueGreaterThan(20);
+    }
   }
 
   @Test

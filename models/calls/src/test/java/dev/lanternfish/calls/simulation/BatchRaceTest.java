@@ -1,0 +1,93 @@
+package dev.lanternfish.calls.simulation;
+
+import static dev.lanternfish.calls.simulation.Run.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.calls.batch.BatchTask;
+import dev.lanternfish.calls.batch.Delivery;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.model.ModelSettings.Cache;
+import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A job with the cache off gets its batch's answers, while a query buys the same texts live. */
+class BatchRaceTest extends Simulated {
+  private static final List<String> TEXTS = rows("row", 20);
+
+  private Run job;
+  private Run query;
+  private List<CallKey> keys;
+
+  /** The query's requests leave over two seconds, and each takes five. */
+  @BeforeEach
+  void startBoth() {
+    start(1, new Quota(10, 0, 0, 0));
+    gateway.slowdown = _ -> 5;
+    job = world.job(List.of()).with(it -> it.cache = Cache.OFF).keptOpen();
+    world.time.run(1);
+    query = world.query(TEXTS).start();
+    world.time.run(0.5);
+    keys = List.copyOf(world.workers.getFirst().answers.pursued().keySet());
+    assertThat(keys).hasSameSizeAs(TEXTS);
+  }
+
+  @Test
+  void theJobUsesAnswersThatCameWhileTheQuerysRequestsWereOpen() {
+    world.time.run(3);
+    assertThat(gateway.open).isEqualTo(TEXTS.size());
+    collectBatch();
+    query.finish();
+
+    assertThat(liveCallsOfJob()).isZero();
+  }
+
+  @Test
+  void theJobUsesAnswersThatCameAfterTheQuerys() {
+    query.finish();
+    collectBatch();
+
+    assertThat(liveCallsOfJob()).isZero();
+  }
+
+  @Test
+  @KnownBug("Z4540")
+  void theJobUsesAnswersThatCameWhileTheQuerysCallsWereQueued() {
+    collectBatch();
+    query.finish();
+
+    assertThat(liveCallsOfJob()).isZero();
+  }
+
+  @Test
+  @KnownBug("Z4540")
+  void theJobUsesAnswersThatALaterQueryWithTheCacheOffHasReplaced() {
+    query.cancel();
+    world.time.run(20);
+    collectBatch();
+    world.query(TEXTS).with(it -> it.cache = Cache.OFF).finish();
+
+    assertThat(liveCallsOfJob()).isZero();
+  }
+
+  private void collectBatch() {
+    Instant surveyed = job.context.now();
+    var purchase =
+        new BatchTask.Purchase(
+            job.context, job.site(0).model(), surveyed, surveyed.plus(Duration.ofHours(1)));
+    List<Delivery.Item> items =
+        keys.stream().map(key -> new Delivery.Item(key, new byte[] {'a'}, null, false, 0)).toList();
+    var delivery = new Delivery(purchase, job.function.question(List.of()), "", items);
+    world.time.await(world.workers.getFirst().path.owner.keep(delivery));
+  }
+
+  private int liveCallsOfJob() {
+    int before = gateway.arrivals.size();
+    world.time.await(job.askOn(world.coordinator, TEXTS));
+    return gateway.arrivals.size() - before;
+  }
+}
