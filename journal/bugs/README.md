@@ -135,7 +135,9 @@ Three testers then tried the fixes. They found eleven regressions, and four fixe
 | Z3147, Z2458, Z3561, Z3563, K10, Z3540 | Z4440 to Z4444, Z4365 | The replay of a plain query for K10 |
 | K17, Z3940, Z4200, Z4201, Z4204 | Z4460 to Z4464 | S3, lakes and PostgreSQL as sources |
 
-No tester has aimed at Z3404 to Z3406, Z3600, Z3601, Z3603, Z1151, Z2037, Z3197, Z3826, Z4100 to Z4102, Z4161, Z4180, Z4182 or Z4183.
+A fourth tried their mends, and found two more regressions: Z4520, for which Z4464's mend was undone, and Z4521. [The closing checks](../closing-checks-of-0.5.0.md) found Z4500 and Z4540.
+
+No tester has aimed at Z3404 to Z3406, Z3600, Z3601, Z3603, Z1151, Z2037, Z3197, Z3826, Z4100 to Z4102, Z4161, Z4180, Z4182, Z4183, Z4442 or Z4520.
 
 Leads that nobody has followed:
 
@@ -274,7 +276,7 @@ After the first fixes since b6bea6cd, [the reference job](../earlier-benchmarks.
 Costs that it does not meet are in each entry, and in the [changelog](../../CHANGELOG.md) where users must act.
 
 **Most fixes since 0.4.0 (87087111) have no measured cost.** Where neither an entry nor the design that it links to gives a figure, no measurement was recorded: take its cost in time, memory and calls as not measured.
-That does not mean that it is free. A cost without a figure, such as "one more read" or "nothing", is no measurement either. Most [benchmarks](../../docs/internals/benchmarks.md) have no figure from after these fixes, the reference job included.
+That does not mean that it is free. A cost without a figure, such as "one more read" or "nothing", is no measurement either. Most [benchmarks](../../docs/internals/benchmarks.md) have no figure from after these fixes. [The reference job and 50 writers](../closing-checks-of-0.5.0.md#cost) do.
 What a fix now refuses is among the changelog's steps. Measured costs include those of [full refreshes](Z3383-full-refresh-is-slow.md), [joins through views](Z3384-readers-join-holds-the-large-side.md),
 [rare matches under a LIMIT](Z3804-rare-matches-one-call-at-a-time.md), [replacements on a lone worker](Z3140-replacements-lost-with-their-writer.md), [token limits](../token-limits.md#open-requests) and [commits](../../docs/internals/storage-benchmarks.md#a-fed-table).
 
