@@ -4,6 +4,8 @@ Runs of earlier commits, each beside the run that replaced it. [Benchmarks](../d
 
 ## The reference job
 
+At d0c2afa6 it took 74.5, 74.2 and 73.9 s, and 248, 240 and 229 s of CPU. [The closing checks of 0.5.0](closing-checks-of-0.5.0.md#cost) have the latest comparison.
+
 Alternating runs on an otherwise idle 32-core AMD EPYC, with the fake model:
 
 | Commit | Seconds, each run | Steady use | Useful use, start to commit | Calls a row | Bill | Cluster CPU, s |
