@@ -1,7 +1,7 @@
 # Z4240. The data check for spoiled answers leaves them in materialized views
 Status: fixed
 Found by: an independent tester (a model), on the upgrade from 0.4.0
-Test: none of its own, since only the manual changed
+Test: `RandomAnswersOfViewsTest.onlyARefreshWithTheCacheOffReplacesItsAnswers` checks the remedy. Only the manual changed, so it never failed
 
 A view that 0.4.0 had filled kept `1E-7` after `CLEAR MODEL CACHE` and a refresh, which was all that the page asked for. A view's own answers outlast a clear.
 

@@ -151,4 +151,15 @@ class RandomAnswersOfViewsTest {
 
     assertThat(callsOf("REFRESH MATERIALIZED VIEW jokes")).isZero();
   }
+
+  @Test
+  void onlyARefreshWithTheCacheOffReplacesItsAnswers() throws Exception {
+    sql.run(
+        "CREATE MATERIALIZED VIEW jokes AS SELECT n, %s FROM generate_series(1, 3) n"
+            .formatted(JOKE));
+    String refresh = "REFRESH MATERIALIZED VIEW jokes";
+
+    assertThat(callsOf("CLEAR MODEL CACHE; " + refresh)).isZero();
+    assertThat(callsOf("SET model_cache = 'off'; " + refresh)).isEqualTo(3);
+  }
 }
