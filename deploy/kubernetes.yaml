@@ -40,7 +40,7 @@ spec:
             matchLabels: {app: lanternfish, role: coordinator, release: 0-4-0}
       containers:
         - name: node
-          image: lanternfish:0.5.0
+          image: lanternfish:0.6.0
           args:
             - node
             - --role=coordinator
@@ -115,7 +115,7 @@ spec:
             matchLabels: {app: lanternfish, role: worker, release: 0-4-0}
       containers:
         - name: node
-          image: lanternfish:0.5.0
+          image: lanternfish:0.6.0
           args:
             - node
             - --role=worker
