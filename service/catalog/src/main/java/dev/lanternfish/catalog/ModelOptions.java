@@ -7,11 +7,13 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
+import com.google.common.base.Splitter;
 import dev.lanternfish.catalog.settings.Options;
 import dev.lanternfish.catalog.settings.Quantities;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.attachment.Medium;
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
@@ -36,6 +38,8 @@ final class ModelOptions {
           "pack_rows",
           "structured_output",
           "system_message",
+          "thought_end",
+          "vouch_for",
           "reuse_answers");
 
   private ModelOptions() {}
@@ -85,6 +89,8 @@ final class ModelOptions {
             given.optional("pack_rows", upTo(MAX_PACK_ROWS)).orElse(1),
             constant(given, "structured_output", Model.StructuredOutput.SCHEMA),
             given.optional("system_message", Quantities::flag).orElse(true),
+            given.optional("thought_end", ModelOptions::thoughtEnd).orElse(null),
+            given.optional("vouch_for", ModelOptions::media).orElse(List.of()),
             given
                 .optional("reuse_answers", Quantities::flag)
                 .orElse(temperature == null || temperature == 0),
@@ -143,6 +149,21 @@ final class ModelOptions {
         "expected a number from 0 to %s, or 'unset'",
         MAX_TEMPERATURE);
     return Optional.of(temperature);
+  }
+
+  private static String thoughtEnd(String value) {
+    checkArgument(!value.isBlank(), "expected 'none', or a marker such as '</think>'");
+    return value.strip().equalsIgnoreCase("none") ? "" : value.strip();
+  }
+
+  private static List<Medium> media(String value) {
+    return Splitter.on(',')
+        .trimResults()
+        .splitToStream(value)
+        .map(name -> Quantities.constant(name, Medium.class))
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** In one spelling, since the parameters are part of each answer's key. */

@@ -60,6 +60,14 @@ public enum MediaType {
     return name().toLowerCase(Locale.ROOT);
   }
 
+  public Medium medium() {
+    return switch (this) {
+      case PNG, JPEG, GIF, WEBP -> Medium.IMAGE;
+      case PDF -> Medium.PDF;
+      case WAV, MP3 -> Medium.AUDIO;
+    };
+  }
+
   public boolean isAudio() {
     return this == WAV || this == MP3;
   }

@@ -3,6 +3,9 @@ package dev.lanternfish.core.model;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import dev.lanternfish.core.attachment.Medium;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
@@ -18,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  * @param maxInputBytes a longer text fails its row unsent; 0 is no limit
  * @param packRows rows in one chat request; 1 does not pack
  * @param systemMessage whether the model takes one
+ * @param thoughtEnd what stands between the model's thought and its answer: empty if its replies
+ *     hold no thought, and null if that is not declared
+ * @param vouchedFor the attachments that its gateways are declared to pass on, without a proof
  * @param reuseAnswers whether equal requests share an answer, or each row gets its own random
  *     answer
  * @param cacheGeneration part of every request's key; CLEAR MODEL CACHE changes it
@@ -35,6 +41,9 @@ public record Model(
     int packRows,
     StructuredOutput structuredOutput,
     boolean systemMessage,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String thoughtEnd,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<Medium> vouchedFor,
     boolean reuseAnswers,
     Sharing sharing,
     Duration cacheTtl,
@@ -108,6 +117,8 @@ public record Model(
         packRows,
         StructuredOutput.SCHEMA,
         true,
+        null,
+        List.of(),
         temperature == 0,
         Sharing.ALL,
         cacheTtl,
@@ -176,6 +187,8 @@ public record Model(
         rowsPerRequest,
         structuredOutput,
         systemMessage,
+        thoughtEnd,
+        vouchedFor,
         reuseAnswers,
         sharing,
         own.ttl(),

@@ -154,6 +154,8 @@ final class Run {
             packRows,
             Model.StructuredOutput.SCHEMA,
             true,
+            null,
+            List.of(),
             reuseAnswers,
             sharing,
             Duration.ofDays(30),
