@@ -82,6 +82,7 @@ final class ModelOptions {
             entry.name(),
             pool,
             kind,
+            given.optional("served_as", ModelOptions::names).orElse(List.of()),
             temperature,
             given.optional("parameters", ModelOptions::parameters).orElse(Model.NO_PARAMETERS),
             given.optional("max_output_tokens", upTo(Integer.MAX_VALUE)).orElse(0),
@@ -182,6 +183,12 @@ final class ModelOptions {
     } catch (JsonProcessingException _) {
       throw new IllegalArgumentException("expected a JSON object");
     }
+  }
+
+  private static List<String> names(String value) {
+    List<String> names = Splitter.on(',').trimResults().splitToList(value);
+    checkArgument(!names.contains(""), "expected names of models, with commas between them");
+    return names;
   }
 
   private static Function<String, Integer> upTo(int max) {

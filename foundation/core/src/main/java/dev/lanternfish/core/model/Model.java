@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A CREATE MODEL. Its pool says where requests go and what they cost. The rest says what is asked
  * and how answers are kept, and is the same on every route.
  *
+ * @param servedAs the further names that its replies may give it; no part of an answer's key
  * @param temperature null is not sent
  * @param parameters a JSON object, with sorted keys, whose fields are added to each request
  * @param maxOutputTokens 0 leaves the cap to each function
@@ -34,6 +35,8 @@ public record Model(
     String name,
     Pool pool,
     Kind kind,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> servedAs,
     @Nullable Double temperature,
     String parameters,
     int maxOutputTokens,
@@ -110,6 +113,7 @@ public record Model(
             remoteName,
             List.of(new Route(gateway, remoteName, Prices.of(inputPrice, outputPrice), false))),
         kind,
+        List.of(),
         temperature,
         NO_PARAMETERS,
         maxOutputTokens,
@@ -180,6 +184,7 @@ public record Model(
         name,
         routes,
         kind,
+        servedAs,
         temperature,
         parameters,
         maxOutputTokens,

@@ -47,6 +47,7 @@ final class Run {
   String group = Workload.DEFAULT_GROUP;
   int weight = Workload.DEFAULT_WEIGHT;
   String remoteName = "quill";
+  List<String> servedAs = List.of();
   int resumes;
   long clockSkewMillis;
   ModelFunction function = ModelFunction.SUMMARIZE;
@@ -147,6 +148,7 @@ final class Run {
             "small",
             pool(0),
             function.modelKind(),
+            servedAs,
             0.0,
             Model.NO_PARAMETERS,
             maxOutputTokens,
