@@ -15,17 +15,17 @@ spec:
 apiVersion: apps/v1
 kind: Deployment
 metadata:
-  name: lanternfish-coordinator-0-4-0
-  labels: {app: lanternfish, role: coordinator, release: 0-4-0}
+  name: lanternfish-coordinator-0-6-0
+  labels: {app: lanternfish, role: coordinator, release: 0-6-0}
 spec:
   replicas: 3
   strategy:
     rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
   selector:
-    matchLabels: {app: lanternfish, role: coordinator, release: 0-4-0}
+    matchLabels: {app: lanternfish, role: coordinator, release: 0-6-0}
   template:
     metadata:
-      labels: {app: lanternfish, role: coordinator, release: 0-4-0}
+      labels: {app: lanternfish, role: coordinator, release: 0-6-0}
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7001"}
     spec:
       terminationGracePeriodSeconds: 45
@@ -37,7 +37,7 @@ spec:
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
-            matchLabels: {app: lanternfish, role: coordinator, release: 0-4-0}
+            matchLabels: {app: lanternfish, role: coordinator, release: 0-6-0}
       containers:
         - name: node
           image: lanternfish:0.6.0
@@ -88,17 +88,17 @@ spec:
 apiVersion: apps/v1
 kind: Deployment
 metadata:
-  name: lanternfish-worker-0-4-0
-  labels: {app: lanternfish, role: worker, release: 0-4-0}
+  name: lanternfish-worker-0-6-0
+  labels: {app: lanternfish, role: worker, release: 0-6-0}
 spec:
   replicas: 4
   strategy:
     rollingUpdate: {maxSurge: 1, maxUnavailable: 0}
   selector:
-    matchLabels: {app: lanternfish, role: worker, release: 0-4-0}
+    matchLabels: {app: lanternfish, role: worker, release: 0-6-0}
   template:
     metadata:
-      labels: {app: lanternfish, role: worker, release: 0-4-0}
+      labels: {app: lanternfish, role: worker, release: 0-6-0}
       annotations: {prometheus.io/scrape: "true", prometheus.io/port: "7001"}
     spec:
       terminationGracePeriodSeconds: 45
@@ -112,7 +112,7 @@ spec:
           topologyKey: kubernetes.io/hostname
           whenUnsatisfiable: ScheduleAnyway
           labelSelector:
-            matchLabels: {app: lanternfish, role: worker, release: 0-4-0}
+            matchLabels: {app: lanternfish, role: worker, release: 0-6-0}
       containers:
         - name: node
           image: lanternfish:0.6.0

@@ -20,7 +20,7 @@ final class Handshake {
   static final int MAGIC = 0x4c_46_04;
 
   /** The version of all later frames. Raise it in every release that changes one. */
-  static final int PROTOCOL = 5;
+  static final int PROTOCOL = 6;
 
   static final int PREAMBLE_BYTES = 4;
   static final int TLS_FLAG = 1;

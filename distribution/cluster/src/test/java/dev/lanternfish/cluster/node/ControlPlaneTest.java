@@ -177,9 +177,9 @@ class ControlPlaneTest {
 
   @Test
   void aLedgerOfANewerFormatIsRefused() {
-    store.put("keeper/00000000000000000001.json", Json.write(Map.of("format", 5)));
+    store.put("keeper/00000000000000000001.json", Json.write(Map.of("format", 6)));
     assertThatThrownBy(start("coordinator", Role.COORDINATOR, "secret").cluster.joined()::join)
-        .hasMessageContaining("format 5");
+        .hasMessageContaining("format 6");
   }
 
   @Test

@@ -34,12 +34,15 @@ public final class Upgrade {
           ProvenanceUpgrade::changeOf,
           _ -> Change.NONE.put(UNFINISHED, true));
 
+  private static final List<Migration> TO_FORMAT_5 = List.of();
+
   public static final Migration STEPS =
       Migration.of(
           List.of(
               Migration.toFormat(2, TO_FORMAT_2),
               Migration.toFormat(3, TO_FORMAT_3),
-              Migration.toFormat(4, TO_FORMAT_4)));
+              Migration.toFormat(4, TO_FORMAT_4),
+              Migration.toFormat(5, TO_FORMAT_5)));
 
   private Upgrade() {}
 

@@ -28,6 +28,10 @@ class Format2UpgradeTest extends UpgradeContract {
     return "format-2";
   }
 
+  List<String> schedules() {
+    return List.of("scheduled");
+  }
+
   /** The stored gateway's name leads to an address of this run's own, so runs can overlap. */
   @BeforeAll
   void start(@TempDir Path directory) throws Exception {
@@ -98,8 +102,8 @@ class Format2UpgradeTest extends UpgradeContract {
       assertThat(sql.rows("SELECT * FROM digest ORDER BY id")).isEqualTo(summaries("running"));
       assertThat(ana.rows("SELECT * FROM resumed ORDER BY id")).isEqualTo(summaries("failed"));
       assertThat(own.stats().rowsAnswered).isEqualTo(20 + 35);
-      assertThat(sql.rows("SELECT name, state FROM system.schedules"))
-          .containsExactly(List.of("scheduled", "paused"));
+      assertThat(sql.rows("SELECT name, state FROM system.schedules ORDER BY name"))
+          .isEqualTo(schedules().stream().map(name -> List.of(name, "paused")).toList());
       assertViewBuysOnlyItsNewRows(restored, own);
     }
   }

@@ -16,7 +16,7 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
 /** Today's cluster on a store that 0.4.0 wrote, and on its backup. */
-class LastReleaseUpgradeTest extends LateFormat2UpgradeTest {
+class Format3UpgradeTest extends LateFormat2UpgradeTest {
   @AutoClose RecordedBatches provider;
 
   @Override
@@ -28,12 +28,12 @@ class LastReleaseUpgradeTest extends LateFormat2UpgradeTest {
   @Override
   void startCluster(String archive, Path directory, Map<String, String> variables)
       throws Exception {
-    provider = new RecordedBatches("format-3-batches.zip", gateway.url().getHost(), 9830);
+    provider = new RecordedBatches(archives() + "-batches.zip", gateway.url().getHost(), 9830);
     Duration offset = Duration.between(Instant.now(), provider.created()).plusDays(10);
     Map<String, String> environment = new HashMap<>(variables);
     environment.putAll(new JumpingClock(directory, offset).environment());
     super.startCluster(archive, directory, environment);
-    OldStore.upload("format-3-drop.zip", minio, "s3://lanternfish/drop");
+    OldStore.upload(archives() + "-drop.zip", minio, "s3://lanternfish/drop");
   }
 
   @Override
