@@ -9,3 +9,5 @@ A sample of a constant prompt was likewise taken once for each outer row.
 **Cause.** The select list is bound into the comparison. The planner then gave each draw to the side whose columns it used, and to the outer side if it used none.
 
 **Fix.** The binder computes a select list that draws in the subquery itself. It costs the samples that the query asks for.
+
+Other forms were fixed later, at the root: see [where draws belong](../where-draws-belong.md).

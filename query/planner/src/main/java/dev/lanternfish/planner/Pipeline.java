@@ -62,6 +62,7 @@ import dev.lanternfish.planner.subquery.CheckRowCounts;
 import dev.lanternfish.planner.subquery.CompareWithExtremes;
 import dev.lanternfish.planner.subquery.ComputeKeysOutside;
 import dev.lanternfish.planner.subquery.Decorrelate;
+import dev.lanternfish.planner.subquery.DrawForEachRun;
 import dev.lanternfish.planner.subquery.HashSoundKeys;
 import dev.lanternfish.planner.subquery.SimplifySubqueries;
 import dev.lanternfish.planner.subquery.SplitRowMembership;
@@ -155,6 +156,7 @@ record Pipeline(
     return List.of(
         whole("SecretViews", SecretViews::apply),
         whole("SortWindowTexts", SortWindowTexts::apply),
+        each("DrawForEachRun", DrawForEachRun::apply),
         whole("ExpandWith", ExpandWith::apply),
         whole("DeferFileReads", DeferFileReads::apply),
         whole("MarkCastColumns", MarkCastColumns::apply),

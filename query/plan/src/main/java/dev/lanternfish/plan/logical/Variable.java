@@ -9,11 +9,13 @@ import java.util.List;
  * variables of its own.
  */
 public final class Variable implements Term {
-  /** What a reader of files knows about a text column, which lets the binder cast it. */
+  /** What is known of a variable beyond its type. */
   public enum Hint {
     NONE,
-    /** It is text only because it has shown no value. */
-    NO_VALUES
+    /** A file's column that is text only because it has shown no value, so it may be cast. */
+    NO_VALUES,
+    /** The draw by which TABLESAMPLE takes a row. */
+    SAMPLE_DRAW
   }
 
   private final String name;
@@ -31,6 +33,12 @@ public final class Variable implements Term {
   public static Variable ofText(String name, Hint hint) {
     Variable variable = from(name, SqlType.TEXT, List.of());
     variable.hint = hint;
+    return variable;
+  }
+
+  public static Variable ofSampleDraw() {
+    Variable variable = from("draw", SqlType.DOUBLE, List.of());
+    variable.hint = Hint.SAMPLE_DRAW;
     return variable;
   }
 

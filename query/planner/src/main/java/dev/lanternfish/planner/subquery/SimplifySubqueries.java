@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.subquery;
 
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -35,12 +36,22 @@ public final class SimplifySubqueries {
         && function.equals("= any")
         && operands.getLast() instanceof Term.Subquery array
         && array.kind() == Term.Subquery.Kind.ARRAY) {
-      return new Term.Subquery(
-          Term.Subquery.Kind.ANY,
-          array.query(),
-          Logic.compare(operands.getFirst(), "=", array.value()));
+      return in(operands.getFirst(), array.query(), array.value());
     }
     return ofCount(term);
+  }
+
+  /** The comparison is evaluated for each pair of rows, so each side draws before it. */
+  private static Term in(Term left, Rel rows, Term element) {
+    if (Terms.draws(left)) {
+      Assignment drawn = Assignment.of("value", left);
+      return new Term.Let(drawn.variable(), left, in(drawn.variable(), rows, element));
+    }
+    if (Terms.draws(element)) {
+      Assignment drawn = Assignment.of("element", element);
+      return in(left, new Rel.Compute(rows, List.of(drawn)), drawn.variable());
+    }
+    return new Term.Subquery(Term.Subquery.Kind.ANY, rows, Logic.compare(left, "=", element));
   }
 
   private static Term ofCount(Term term) {

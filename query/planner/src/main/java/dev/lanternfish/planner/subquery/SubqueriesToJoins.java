@@ -1,10 +1,10 @@
 package dev.lanternfish.planner.subquery;
 
+import static com.google.common.base.Verify.verify;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Maps;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Assignment;
@@ -29,7 +29,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +50,7 @@ public final class SubqueriesToJoins {
   }
 
   public static Rel apply(Rel rel) {
-    Rel prepared = Rels.rewrite(rel, node -> withOwnDraws(withCostlyOnLast(node)));
+    Rel prepared = Rels.rewrite(rel, SubqueriesToJoins::withCostlyOnLast);
     return Rels.rewrite(prepared, SubqueriesToJoins::ofNode);
   }
 
@@ -70,19 +69,6 @@ public final class SubqueriesToJoins {
           Logic.and(List.of(Logic.and(on.costly()), condition)));
     }
     return node;
-  }
-
-  private static Rel withOwnDraws(Rel node) {
-    if (!(node instanceof Rel.Join join) || !Rels.isLateral(join)) {
-      return node;
-    }
-    Rel rows = join.right();
-    while (rows instanceof Rel.Compute compute) {
-      rows = compute.input();
-    }
-    return Rels.free(rows).isEmpty()
-        ? Rels.rejoin(join, join.left(), drawingFor(Domain.outer(join).getFirst(), join.right()))
-        : node;
   }
 
   private static Rel ofNode(Rel node) {
@@ -153,18 +139,41 @@ public final class SubqueriesToJoins {
       Optional<Rel> early = beforeJoin(conjunct, input);
       if (early.isPresent()) {
         input = early.get();
-      } else if (conjunct instanceof Term.Subquery any && any.kind() == Term.Subquery.Kind.ANY) {
-        filterBy(JoinKind.SEMI, any);
-      } else if (Logic.not(conjunct) instanceof Term.Subquery any
-          && any.kind() == Term.Subquery.Kind.ANY
-          && Logic.isTwoValued(any.value())) {
-        filterBy(JoinKind.ANTI, any);
-      } else if (Logic.not(conjunct) instanceof Term.Subquery any && isCostlyList(any)) {
-        notIn(any);
       } else {
-        Term condition = replaceAll(conjunct, Lazy.Wanted.WHETHER_TRUE);
-        input = new Rel.Filter(input, condition);
+        filterBy(withLeftSideDrawn(conjunct));
       }
+    }
+  }
+
+  /** Computes what the left side of IN or ANY draws, so that the rest can be a semi-join. */
+  private Term withLeftSideDrawn(Term conjunct) {
+    if (conjunct instanceof Term.Let let && comparesDraws(let)) {
+      return withLeftSideDrawn(computeValue(let, List.of()));
+    }
+    return Logic.not(conjunct) instanceof Term.Let let && comparesDraws(let)
+        ? Logic.not(withLeftSideDrawn(let))
+        : conjunct;
+  }
+
+  private static boolean comparesDraws(Term.Let let) {
+    return Terms.draws(let.value())
+        && (let.body() instanceof Term.Let inner
+            ? comparesDraws(inner)
+            : let.body() instanceof Term.Subquery any && any.kind() == Term.Subquery.Kind.ANY);
+  }
+
+  private void filterBy(Term conjunct) {
+    if (conjunct instanceof Term.Subquery any && any.kind() == Term.Subquery.Kind.ANY) {
+      filterBy(JoinKind.SEMI, any);
+    } else if (Logic.not(conjunct) instanceof Term.Subquery any
+        && any.kind() == Term.Subquery.Kind.ANY
+        && Logic.isTwoValued(any.value())) {
+      filterBy(JoinKind.ANTI, any);
+    } else if (Logic.not(conjunct) instanceof Term.Subquery any && isCostlyList(any)) {
+      notIn(any);
+    } else {
+      Term condition = replaceAll(conjunct, Lazy.Wanted.WHETHER_TRUE);
+      input = new Rel.Filter(input, condition);
     }
   }
 
@@ -225,8 +234,7 @@ public final class SubqueriesToJoins {
                 node ->
                     node instanceof Rel.Filter
                         || Rels.terms(node).stream().noneMatch(Terms::hasCalls))
-        && Sharing.canCopy(any.query())
-        && !Terms.isVolatile(any.value());
+        && Sharing.canCopy(any.query());
   }
 
   /**
@@ -269,12 +277,18 @@ public final class SubqueriesToJoins {
               result.variable()),
           guard);
     }
-    Lazy lazy = new Lazy(Terms::opensScope, this::replace);
+    return new Lazy(Terms::opensScope, this::replace)
+        .walk(computeValue(let, guard), Lazy.Wanted.VALUE, guard);
+  }
+
+  /** Adds the value to the rows, and returns the body over it. */
+  private Term computeValue(Term.Let let, List<Term> guard) {
     List<Term> needed = repeatable(guard);
     // One term may stand in several places, as the operand of BETWEEN does, and has one value.
     LetValue known = letValues.get(let.variable());
     if (known == null || !needed.containsAll(known.guard)) {
-      Term value = lazy.walk(let.value(), Lazy.Wanted.VALUE, guard);
+      Term value =
+          new Lazy(Terms::opensScope, this::replace).walk(let.value(), Lazy.Wanted.VALUE, guard);
       known = new LetValue(let.variable().fresh(), needed);
       letValues.put(let.variable(), known);
       input =
@@ -285,7 +299,7 @@ public final class SubqueriesToJoins {
                       known.variable,
                       needed.isEmpty() ? value : Logic.when(Logic.and(needed), value))));
     }
-    return lazy.walk(Rels.bodyOver(let, known.variable), Lazy.Wanted.VALUE, guard);
+    return Rels.bodyOver(let, known.variable);
   }
 
   private static List<Term> repeatable(List<Term> guard) {
@@ -453,52 +467,12 @@ public final class SubqueriesToJoins {
       value = inlined;
       rel = compute.input();
     }
-    List<Assignment> drawn = new ArrayList<>();
-    if (subquery.kind() == Term.Subquery.Kind.ANY) {
-      value = drawOncePerRow(value, Rels.variables(rel), drawn);
-    } else {
-      Set<Variable> correlated = Terms.variables(subquery);
-      if (!correlated.isEmpty() && Rels.free(rel).isEmpty()) {
-        rel = drawingFor(Terms.substitute(correlated.iterator().next(), outer), rel);
-      }
-      if (Terms.isVolatile(value)) {
-        drawn.add(Assignment.of("value", value));
-        value = drawn.getLast().variable();
-      }
+    if (!Terms.isVolatile(value)) {
+      return new Query(rel, List.of(value));
     }
-    return new Query(Rels.compute(rel, drawn), List.of(value));
-  }
-
-  /**
-   * Ties each draw to an outer value, so that it is made anew for each outer row even where only
-   * the select list uses that row.
-   */
-  private static Rel drawingFor(Term outer, Rel rel) {
-    Term number = new Term.Special(Expr.Form.CAST, List.of(Logic.isNull(outer)), SqlType.INTEGER);
-    UnaryOperator<Term> tie =
-        part ->
-            part instanceof Term.Call call && Terms.isVolatileFunction(call)
-                ? new Term.Call("numbered_draw", List.of(call, number), call.type())
-                : part;
-    return Rels.anyTerm(rel, Terms::callsVolatileFunction)
-        ? Rels.rewrite(rel, node -> Rels.mapTerms(node, term -> Terms.rewrite(term, tie)))
-        : rel;
-  }
-
-  /** A volatile side of a comparison has one value for each of its own rows, not for each pair. */
-  private Term drawOncePerRow(Term term, Set<Variable> inner, List<Assignment> drawnInside) {
-    if (!Terms.isVolatile(term)) {
-      return term;
-    }
-    Assignment drawn = Assignment.of("value", term);
-    if (!Terms.uses(term, inner)) {
-      input = new Rel.Compute(input, List.of(drawn));
-    } else if (inner.containsAll(Terms.variables(term))) {
-      drawnInside.add(drawn);
-    } else {
-      return term.mapArguments(argument -> drawOncePerRow(argument, inner, drawnInside));
-    }
-    return drawn.variable();
+    verify(subquery.kind() != Term.Subquery.Kind.ANY, "a comparison would draw for each pair");
+    Assignment drawn = Assignment.of("value", value);
+    return new Query(new Rel.Compute(rel, List.of(drawn)), List.of(drawn.variable()));
   }
 
   private Term scalar(Query query, List<Term> guard) {

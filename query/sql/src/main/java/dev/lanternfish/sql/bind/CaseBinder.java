@@ -7,14 +7,24 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.syntax.Expression;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** CASE. */
 final class CaseBinder {
   private CaseBinder() {}
 
   static Term bind(Expression.Case choice, Scope scope) {
+    if (choice.operand() == null) {
+      return bind(choice, null, scope);
+    }
+    return Draws.once(
+        List.of(scope.typing().typed(scope.bind(choice.operand()))),
+        scope.findings().draws()::areInSubquery,
+        operand -> bind(choice, operand.getFirst(), scope));
+  }
+
+  private static Term bind(Expression.Case choice, @Nullable Term operand, Scope scope) {
     Typing typing = scope.typing();
-    Term operand = choice.operand() == null ? null : typing.typed(scope.bind(choice.operand()));
     List<Term> conditions = new ArrayList<>();
     List<Term> results = new ArrayList<>();
     for (Expression.When branch : choice.branches()) {

@@ -1,11 +1,19 @@
 package dev.lanternfish.sql.bind;
 
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
+import dev.lanternfish.expr.library.FileFunctions;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
@@ -19,7 +27,13 @@ final class Draws {
   /** For each call, the number of the first one that has been bound like it. */
   private final Map<Term, Integer> firsts = new HashMap<>();
 
+  /** The subqueries that draw, in whichever clause. */
+  private final Set<Term> subqueries = Sets.newIdentityHashSet();
+
   private int count;
+
+  /** The count after the last call of a function such as {@code random()}. */
+  private int lastOfFunction;
 
   /** How many draws have been bound. */
   int count() {
@@ -31,8 +45,56 @@ final class Draws {
     firsts.values().removeIf(number -> number > earlier);
   }
 
-  Term ofFunction(Term call) {
-    return ++count == 1 ? call : numbered(call, count);
+  Term ofFunction(Term.Call call) {
+    count++;
+    if (!call.function().equals(FileFunctions.READ)) {
+      lastOfFunction = count;
+    }
+    return count == 1 ? call : numbered(call, count);
+  }
+
+  /** Binds an expression, and remembers its subqueries if it draws. */
+  Term watch(Supplier<Term> binding) {
+    int before = count;
+    Term term = binding.get();
+    if (lastOfFunction > before) {
+      Terms.inputs(term).filter(Term.Subquery.class::isInstance).forEach(subqueries::add);
+    }
+    return term;
+  }
+
+  /** Whether a term, or any clause of a subquery in it, calls a function such as random(). */
+  boolean areIn(Term term) {
+    return Typing.draws(term) || areInSubquery(term);
+  }
+
+  boolean areInSubquery(Term term) {
+    return Terms.inputs(term).anyMatch(subqueries::contains);
+  }
+
+  /**
+   * Binds a subquery. If it draws, it computes its own select list, so that the relation alone
+   * shows which draws are the subquery's, and whether it uses the outer row.
+   */
+  Output subquery(Supplier<Output> binding) {
+    int before = count;
+    Output output = binding.get();
+    return lastOfFunction > before ? output.computed() : output;
+  }
+
+  /** Builds a term in which the chosen operands are each evaluated once for a row, beforehand. */
+  static Term once(List<Term> operands, Predicate<Term> chosen, Function<List<Term>, Term> body) {
+    List<Assignment> computed = new ArrayList<>();
+    List<Term> values = new ArrayList<>();
+    for (Term operand : operands) {
+      if (chosen.test(operand)) {
+        computed.add(Assignment.of("value", operand));
+        values.add(computed.getLast().variable());
+      } else {
+        values.add(operand);
+      }
+    }
+    return Terms.let(computed, body.apply(values));
   }
 
   Term newRandomAnswer(Term.ModelAnswer call) {

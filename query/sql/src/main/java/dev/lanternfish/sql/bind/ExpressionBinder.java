@@ -29,7 +29,8 @@ final class ExpressionBinder {
   }
 
   Term bind(Expression expression) {
-    return scope.findings().nested(() -> dispatch(expression));
+    Findings findings = scope.findings();
+    return findings.nested(() -> findings.draws().watch(() -> dispatch(expression)));
   }
 
   private Term dispatch(Expression expression) {
@@ -126,7 +127,7 @@ final class ExpressionBinder {
   }
 
   private Term subquery(Term.Subquery.Kind kind, QueryExpression query) {
-    Output output = QueryBinder.typed(query, scope);
+    Output output = scope.findings().draws().subquery(() -> QueryBinder.typed(query, scope));
     if (output.fields().size() != 1) {
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery must return only one column");
     }

@@ -13,6 +13,7 @@ import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.expr.type.CastContext;
 import dev.lanternfish.expr.type.Casts;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -55,9 +56,8 @@ final class FunctionTableBinder {
     if (Binder.FILE_FUNCTIONS.contains(first.name()) && alone) {
       output = files(first);
     } else if (!returnsSet(first, scope) && alone) {
-      output =
-          new Output(Rel.ONE_ROW, List.of(new Field(name, typing.typed(scope.bind(first)))))
-              .computed();
+      Term value = drawnOnce(List.of(typing.typed(scope.bind(first)))).getFirst();
+      output = new Output(Rel.ONE_ROW, List.of(new Field(name, value))).computed();
     } else {
       output = generate(table, name);
     }
@@ -81,7 +81,7 @@ final class FunctionTableBinder {
           table, Rel.ONE_ROW, new ModelCallBinder(scope).generate(call, table.columns()));
     }
     SqlType json = call.name().startsWith("jsonb") ? SqlType.JSONB : SqlType.JSON;
-    List<Term> arguments = scope.bindAll(CallBinder.positional(call));
+    List<Term> arguments = drawnOnce(scope.bindAll(CallBinder.positional(call)));
     if (arguments.size() != 1 || !Casts.isImplicit(arguments.getFirst().type(), json)) {
       throw CallBinder.undefined(call.name(), arguments);
     }
@@ -91,6 +91,11 @@ final class FunctionTableBinder {
       Rel.Generator elements = typing.generator(json + "_array_elements", List.of(object));
       rel = new Rel.Generate(rel, List.of(elements), null, false);
       object = elements.variables().getFirst();
+    } else if (scope.findings().draws().areIn(object)) {
+      // All columns are members of one object.
+      Assignment drawn = Assignment.of("object", object);
+      rel = new Rel.Compute(rel, List.of(drawn));
+      object = drawn.variable();
     }
     return members(table, rel, object);
   }
@@ -134,7 +139,7 @@ final class FunctionTableBinder {
         throw SqlException.unsupported("ROWS FROM or WITH ORDINALITY for " + call.name());
       }
       CallBinder.checkPlain(call);
-      List<Term> arguments = scope.bindAll(CallBinder.positional(call));
+      List<Term> arguments = drawnOnce(scope.bindAll(CallBinder.positional(call)));
       // unnest(a, b) is short for ROWS FROM (unnest(a), unnest(b)).
       boolean several = call.name().equals("unnest") && arguments.size() > 1;
       for (List<Term> each : several ? Lists.partition(arguments, 1) : List.of(arguments)) {
@@ -151,6 +156,25 @@ final class FunctionTableBinder {
     Optional.ofNullable(ordinal).ifPresent(variables::add);
     return Output.of(new Rel.Generate(Rel.ONE_ROW, generators, ordinal, false), variables)
         .renamed(tableName, nameless ? List.of(tableName) : List.of());
+  }
+
+  /** A function in FROM that uses no column runs once, even in a correlated subquery. */
+  private static List<Term> drawnOnce(List<Term> arguments) {
+    if (!arguments.stream().allMatch(Typing::isConstant)) {
+      return arguments;
+    }
+    return arguments.stream()
+        .map(
+            argument ->
+                Typing.draws(argument)
+                    ? scalar(
+                        new Output(Rel.ONE_ROW, List.of(new Field("value", argument))).computed())
+                    : argument)
+        .toList();
+  }
+
+  private static Term scalar(Output row) {
+    return new Term.Subquery(Term.Subquery.Kind.SCALAR, row.rel(), row.values().getFirst());
   }
 
   private Output files(Call call) {

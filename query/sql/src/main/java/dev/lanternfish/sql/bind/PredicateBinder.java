@@ -12,6 +12,7 @@ import dev.lanternfish.expr.type.Casts;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.QueryExpression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -32,10 +33,12 @@ final class PredicateBinder {
 
   private final Scope scope;
   private final Typing typing;
+  private final Draws draws;
 
   PredicateBinder(Scope scope) {
     this.scope = scope;
     this.typing = scope.typing();
+    this.draws = scope.findings().draws();
   }
 
   Term nullTest(Expression.NullTest test) {
@@ -159,23 +162,35 @@ final class PredicateBinder {
   }
 
   Term quantified(Expression.QuantifiedQuery test) {
-    Output output = QueryBinder.typed(test.query(), scope);
-    if (output.values().stream()
-        .anyMatch(value -> Typing.draws(value) || Draws.takesRandomAnswer(value))) {
-      // In the comparison, nothing would show that a draw belongs to the subquery's rows.
-      output = output.computed();
-    }
-    List<Term> left = row(test.left());
-    checkWidth(left, output);
+    Output output = compared(test.query());
     // NOT IN keeps its equality, so that it can become a join.
     boolean notIn = test.all() && test.operator().equals("<>");
-    Term comparison = compare(notIn ? "=" : test.operator(), left, output.values());
     Term any =
-        new Term.Subquery(
+        against(
+            row(test.left()),
             Term.Subquery.Kind.ANY,
-            output.rel(),
-            test.all() && !notIn ? Terms.not(comparison) : comparison);
+            output,
+            left -> {
+              Term comparison = compare(notIn ? "=" : test.operator(), left, output.values());
+              return test.all() && !notIn ? Terms.not(comparison) : comparison;
+            });
     return test.all() ? Terms.not(any) : any;
+  }
+
+  /** A subquery that something is compared with. Its random answers belong to its own rows. */
+  private Output compared(QueryExpression query) {
+    Output output = draws.subquery(() -> QueryBinder.typed(query, scope));
+    return output.values().stream().anyMatch(Draws::takesRandomAnswer) ? output.computed() : output;
+  }
+
+  /** The comparison is evaluated for each of the subquery's rows, so the left side draws before. */
+  private Term against(
+      List<Term> left, Term.Subquery.Kind kind, Output output, Function<List<Term>, Term> test) {
+    checkWidth(left, output);
+    return Draws.once(
+        left,
+        field -> draws.areIn(field) || Draws.takesRandomAnswer(field),
+        values -> new Term.Subquery(kind, output.rel(), test.apply(values)));
   }
 
   Term quantified(Expression.QuantifiedArray test) {
@@ -196,12 +211,12 @@ final class PredicateBinder {
   Term rowComparison(Expression.Infix infix) {
     List<Term> left = row(infix.left());
     if (infix.right() instanceof Expression.ScalarQuery scalar) {
-      Output output = QueryBinder.typed(scalar.query(), scope);
-      checkWidth(left, output);
-      return new Term.Subquery(
+      Output output = compared(scalar.query());
+      return against(
+          left,
           Term.Subquery.Kind.SCALAR,
-          output.rel(),
-          compare(infix.operator(), left, output.values()));
+          output,
+          values -> compare(infix.operator(), values, output.values()));
     }
     return compare(infix.operator(), left, row(infix.right()));
   }
@@ -226,14 +241,23 @@ final class PredicateBinder {
       throw SqlException.unsupported("comparing rows with " + operator);
     }
     StatementLimits.checkDepth(2 * each.size());
-    // The first pair that is not equal decides.
-    Term result = each.getLast();
-    for (int i = each.size() - 2; i >= 0; i--) {
-      Term equal =
-          typing.call(
-              "=", scope.findings().repeated(left.get(i)), scope.findings().repeated(right.get(i)));
-      Term decided = typing.call(operator.substring(0, 1), left.get(i), right.get(i));
-      result = Terms.or(List.of(decided, Terms.and(List.of(equal, result))));
+    return ordered(operator, left, right, each.getLast());
+  }
+
+  /** The first pair that is not equal decides, so each pair but the last is compared twice. */
+  private Term ordered(String operator, List<Term> left, List<Term> right, Term last) {
+    Term result = last;
+    for (int i = left.size() - 2; i >= 0; i--) {
+      Term rest = result;
+      result =
+          Draws.once(
+              List.of(left.get(i), right.get(i)),
+              draws::areIn,
+              pair -> {
+                Term equal = typing.call("=", again(pair).toArray(Term[]::new));
+                Term decided = typing.call(operator.substring(0, 1), pair.toArray(Term[]::new));
+                return Terms.or(List.of(decided, Terms.and(List.of(equal, rest))));
+              });
     }
     return result;
   }

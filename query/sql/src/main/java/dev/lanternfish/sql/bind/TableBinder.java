@@ -128,7 +128,9 @@ final class TableBinder {
             : new Output(table.rel(), List.of(new Field("draw", typing.call("random"))));
     // A condition that reads no column could be tested once for all rows, or after a join.
     Assignment draw =
-        Assignment.of("draw", typing.call("*", drawn.values().getFirst(), Terms.integer(100)));
+        new Assignment(
+            Variable.ofSampleDraw(),
+            typing.call("*", drawn.values().getFirst(), Terms.integer(100)));
     return new Source(
         new Rel.Filter(
             new Rel.Compute(drawn.rel(), List.of(draw)),

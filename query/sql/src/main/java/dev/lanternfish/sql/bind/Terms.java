@@ -5,6 +5,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -90,6 +91,15 @@ final class Terms {
 
   static Term exists(Rel rel) {
     return new Term.Subquery(Term.Subquery.Kind.ANY, rel, TRUE);
+  }
+
+  /** A body over variables whose values are computed first, in their order. */
+  static Term let(List<Assignment> values, Term body) {
+    Term whole = body;
+    for (Assignment one : values.reversed()) {
+      whole = new Term.Let(one.variable(), one.value(), whole);
+    }
+    return whole;
   }
 
   /** Fails the statement if a row evaluates it. */

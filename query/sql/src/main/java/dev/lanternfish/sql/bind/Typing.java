@@ -120,7 +120,7 @@ final class Typing {
 
   Term call(String function, Term... arguments) {
     Signature signature = resolve(function, List.of(arguments));
-    Term call =
+    Term.Call call =
         new Term.Call(
             signature.name(),
             arguments(List.of(arguments), signature.parameters()),

@@ -134,14 +134,15 @@ final class UserCallBinder {
     for (int i = 0; i < arguments.size(); i++) {
       Term argument = arguments.get(i);
       int uses = argumentsOf(inside).used().count(i + 1);
-      // The body's subquery would take a random answer anew for each of its rows, and copies of a
+      // The body's subquery would draw an argument anew for each of its rows, and copies of a
       // subquery would multiply in nested calls. Its grouping sets would take two equal arguments
       // for one key.
       boolean repeated =
           hasSets
               && arguments.indexOf(argument) < i
               && Terms.inputs(argument).findAny().isPresent();
-      if ((uses > 0 && hasOwnSubquery && (repeated || Draws.takesRandomAnswer(argument)))
+      boolean drawn = Draws.takesRandomAnswer(argument) || draws.areInSubquery(argument);
+      if ((uses > 0 && hasOwnSubquery && (repeated || drawn))
           || (uses > 1 && Terms.inputs(argument).anyMatch(Term.Subquery.class::isInstance))) {
         computed.add(Assignment.of("argument", argument));
         arguments.set(i, computed.getLast().variable());
@@ -151,11 +152,7 @@ final class UserCallBinder {
       return value;
     }
     draws.forgetAfter(drawsBefore);
-    value = value(definition, inside(match.function(), arguments), bind);
-    for (Assignment argument : computed.reversed()) {
-      value = new Term.Let(argument.variable(), argument.value(), value);
-    }
-    return value;
+    return Terms.let(computed, value(definition, inside(match.function(), arguments), bind));
   }
 
   private static boolean isOwnSubquery(Term part, List<Term> arguments) {

@@ -85,6 +85,18 @@ class DialectTest {
   }
 
   @Test
+  void randomValuesAreDrawnAsOftenAsInPostgres() throws Exception {
+    try (SideBySide both = connect("coins")) {
+      DrawGenerator.TABLES.forEach(both::setUp);
+      DrawGenerator generator = new DrawGenerator(SEED);
+      for (int i = 0; i < 300 * SCALE; i++) {
+        both.compare(generator.query(), Scales.COMPARED);
+      }
+      both.assertNoDifference();
+    }
+  }
+
+  @Test
   void inSeesOnlyTheNullsThatItsSubqueryReturns() throws Exception {
     try (SideBySide both = connect("not_in")) {
       both.setUp(
