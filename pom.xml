@@ -10,6 +10,7 @@
   <!-- A module depends only on modules listed before it. -->
   <modules>
     <module>testing/known-bugs</module>
+    <module>testing/runner</module>
     <module>foundation/core</module>
     <module>query/expr</module>
     <module>query/plan</module>
@@ -39,7 +40,9 @@
   <properties>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <maven.compiler.release>25</maven.compiler.release>
-    <!-- Test classes that run at a time in a module: one for every ten cores. -->
+    <!-- The linters build in another folder, while the tests run from this one. -->
+    <build.folder>target</build.folder>
+    <!-- Test classes that Surefire runs at a time in a module: one for every ten cores. -->
     <forkCount>0.1C</forkCount>
     <!-- Where tests keep their stores and other files. -->
     <scratch>${java.io.tmpdir}</scratch>
@@ -213,6 +216,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
@@ -236,6 +240,7 @@
           </archive>
         </configuration>
       </plugin>
+      <!-- For an IDE or plain Maven. The launcher uses testing/runner, whose TestJvms has the same options. -->
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>

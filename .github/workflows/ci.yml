@@ -42,5 +42,5 @@ jobs:
         with:
           name: logs
           path: |
-            **/target/surefire-reports
+            target/test-logs
             testing/acceptance/target/cluster-logs

@@ -16,7 +16,8 @@ import picocli.CommandLine.Command;
 @Command(
     name = "lanternfish",
     description = "A distributed SQL engine where models are ordinary functions.",
-    footer = "%nA checkout also has 'lanternfish test' and 'lanternfish bench'.",
+    footer =
+        "%nA checkout also has 'lanternfish test', 'lanternfish lint' and 'lanternfish bench'.",
     mixinStandardHelpOptions = true,
     showDefaultValues = true,
     scope = CommandLine.ScopeType.INHERIT,

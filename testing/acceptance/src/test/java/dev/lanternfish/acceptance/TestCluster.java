@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.function.UnaryOperator;
 
@@ -46,7 +47,10 @@ public final class TestCluster implements AutoCloseable {
       UnaryOperator<ClusterShape> adjust,
       Map<String, String> nodeEnvironment) {
     try {
-      ScratchCluster scratch = new ScratchCluster(nodeEnvironment);
+      Map<String, String> environment = new HashMap<>(nodeEnvironment);
+      // The test runner chooses the class's compiler and class archive.
+      environment.put("JDK_JAVA_OPTIONS", System.getProperty("lanternfish.node.options", ""));
+      ScratchCluster scratch = new ScratchCluster(environment);
       scratch
           .cluster()
           .up(adjust.apply(ClusterShape.onFreePorts(scratch.dir(), workers, coordinators)));
