@@ -1,5 +1,6 @@
 package dev.lanternfish.knownbugs;
 
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.extension.AfterTestExecutionCallback;
 import org.junit.jupiter.api.extension.ExtensionContext;
 import org.junit.jupiter.api.extension.TestExecutionExceptionHandler;
@@ -9,8 +10,15 @@ import org.opentest4j.TestAbortedException;
 final class ExpectedFailure implements TestExecutionExceptionHandler, AfterTestExecutionCallback {
   @Override
   public void handleTestExecutionException(ExtensionContext context, Throwable failure) {
-    throw new TestAbortedException(
-        "Known bug %s: %s".formatted(mark(context).value(), failure), failure);
+    KnownBug bug = mark(context);
+    String text = failure.toString().replaceAll("\\s+", " ");
+    if (!Pattern.compile(bug.failure()).matcher(text).find()) {
+      throw new AssertionError(
+          "Known bug %s fails with \"%s\", but this is %s"
+              .formatted(bug.value(), bug.failure(), text),
+          failure);
+    }
+    throw new TestAbortedException("Known bug %s: %s".formatted(bug.value(), text), failure);
   }
 
   @Override

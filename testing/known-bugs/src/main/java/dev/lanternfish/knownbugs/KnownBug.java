@@ -8,8 +8,8 @@ import org.junit.jupiter.api.extension.ExtendWith;
 
 /**
  * Marks a test that asserts the right behaviour, and is expected to fail until its bug is fixed.
- * The test still runs. Its failure is reported as a skip, and its success as a failure, so that a
- * fix must remove the mark.
+ * The test still runs. The failure that it names is reported as a skip, and its success as a
+ * failure, so that a fix must remove the mark.
  */
 @Target(ElementType.METHOD)
 @Retention(RetentionPolicy.RUNTIME)
@@ -17,6 +17,12 @@ import org.junit.jupiter.api.extension.ExtendWith;
 public @interface KnownBug {
   /** The bug's id, as in journal/bugs and the README's known issues. */
   String value();
+
+  /**
+   * A regular expression for a part of the failure's class and message, in which each run of white
+   * space is one space. Any other failure fails the test.
+   */
+  String failure() default "";
 
   /** Whether timing can hide the bug. Then a success proves nothing, and is a skip too. */
   boolean intermittent() default false;
