@@ -1,7 +1,7 @@
 # K5. `COPY ... TO 'x.parquet'` turns most numerics into text
 Status: fixed
 Found by: an independent tester (a model), on the manual's admitted limits
-Test: `ParquetExportTest.aSumIsStillANumber`, `ParquetExportTest.theScaleIsWhatTheLastValueNeeds`, `ParquetExportTest.numbersThatNoDecimalHoldsAreRefusedUnlessOnlyZerosAreLost`, `FilePathsTest.anExportedIntervalIsReadAsOne`
+Test: `ExportFormatsTest.aSumIsStillANumber`, `ExportFormatsTest.theScaleIsWhatTheLastValueNeeds`, `ExportFormatsTest.numbersThatNoDecimalHoldsAreRefusedUnlessOnlyZerosAreLost`, `FilePathsTest.anExportedIntervalIsReadAsOne`
 
 An exported `sum` came back as text, so 9 sorted above 100. The export used a table's encoding, where a numeric with no declared scale is a
 string and a property says so.

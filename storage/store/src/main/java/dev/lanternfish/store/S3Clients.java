@@ -18,6 +18,8 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Makes clients of S3, with their connections, time limits and retries. */
 final class S3Clients {
+  static final Duration ATTEMPT_TIMEOUT = Duration.ofSeconds(60);
+
   private static final int ATTEMPTS = 6;
 
   /** Large statements can take only half of them. */
@@ -78,7 +80,7 @@ final class S3Clients {
                     options
                         .defaultProfileFile(ProfileFile.aggregator().build())
                         .addExecutionInterceptor(new PaddedCompletions())
-                        .apiCallAttemptTimeout(Duration.ofSeconds(60))
+                        .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
                         .retryStrategy(
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()
                                 .maxAttempts(ATTEMPTS)

@@ -132,7 +132,7 @@ public final class S3Store implements ObjectStore {
         PutObjectRequest.builder()
             .bucket(bucket)
             .key(prefix + key)
-            .contentMD5(md5(content, content.length));
+            .contentMD5(md5(content));
     Write write =
         condition ->
             client.putObject(
@@ -250,7 +250,7 @@ public final class S3Store implements ObjectStore {
         PutObjectRequest.builder()
             .bucket(bucket)
             .key(prefix + key)
-            .contentMD5(md5(content, content.length))
+            .contentMD5(md5(content))
             .applyMutation(condition)
             .overrideConfiguration(options -> options.putHeader("Connection", "close"))
             .build();
@@ -457,8 +457,8 @@ public final class S3Store implements ObjectStore {
 
   /** The one checksum that every S3 store checks. A bucket with Object Lock demands one. */
   @SuppressWarnings("deprecation")
-  static String md5(byte[] content, int length) {
-    return BinaryUtils.toBase64(Hashing.md5().hashBytes(content, 0, length).asBytes());
+  private static String md5(byte[] content) {
+    return BinaryUtils.toBase64(Hashing.md5().hashBytes(content).asBytes());
   }
 
   static <T> T request(String verb, String uri, Supplier<T> request) {

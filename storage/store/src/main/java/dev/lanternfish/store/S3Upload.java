@@ -1,9 +1,8 @@
 package dev.lanternfish.store;
 
 import dev.lanternfish.core.SqlException;
-import java.io.ByteArrayInputStream;
+import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -15,18 +14,20 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.core.exception.SdkException;
-import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /**
- * Holds one part in memory. An object that fits in one part is sent as a single PUT, unless it is
- * an export.
+ * Holds one part at a time. An object that fits in one part is sent as a single PUT, unless it is
+ * an export. S3 takes only 10,000 parts, so they double in size as the object grows.
  */
 final class S3Upload extends Exports.Upload {
   private static final Logger LOG = LoggerFactory.getLogger(S3Upload.class);
-  static final int PART_BYTES = 5 << 20;
+  static final int FIRST_PART_BYTES = PartBuffer.BLOCK_BYTES;
+
+  /** With this many parts of each size, 10,000 parts hold 5.3 TB. */
+  static final int PARTS_OF_EACH_SIZE = 1000;
 
   /** Metadata that tells this upload's object from an earlier one under the same key. */
   private static final String WRITER = "writer";
@@ -37,12 +38,17 @@ final class S3Upload extends Exports.Upload {
   private final String key;
   private final boolean mayOverwrite;
   private final List<String> parts = new ArrayList<>();
-  private byte[] part = new byte[0];
-  private int filled;
+  private final int partsOfEachSize;
+  private final PartBuffer part = new PartBuffer();
   private boolean isExport;
   private volatile @Nullable String uploadId;
 
   S3Upload(S3Client client, String bucket, String key, boolean mayOverwrite) {
+    this(client, bucket, key, mayOverwrite, PARTS_OF_EACH_SIZE);
+  }
+
+  S3Upload(S3Client client, String bucket, String key, boolean mayOverwrite, int partsOfEachSize) {
+    this.partsOfEachSize = partsOfEachSize;
     this.mayOverwrite = mayOverwrite;
     this.client = client;
     this.bucket = bucket;
@@ -58,22 +64,27 @@ final class S3Upload extends Exports.Upload {
   @Override
   public void write(byte[] bytes, int offset, int length) {
     for (int done = 0; done < length; ) {
-      if (filled == PART_BYTES) {
+      if (room() == 0) {
         Impatience.run(this::sendPart);
       }
-      int count = Math.min(length - done, PART_BYTES - filled);
-      if (filled + count > part.length) {
-        part = Arrays.copyOf(part, Math.min(PART_BYTES, 2 * (filled + count)));
-      }
-      System.arraycopy(bytes, offset + done, part, filled, count);
-      filled += count;
+      int count = (int) Math.min(length - done, room());
+      part.write(bytes, offset + done, count);
       done += count;
     }
   }
 
+  private long room() {
+    return partBytes(parts.size(), partsOfEachSize) - part.size();
+  }
+
+  /** The size of a part that is not the last. Its index counts from 0. */
+  static long partBytes(int index, int partsOfEachSize) {
+    return (long) FIRST_PART_BYTES << (index / partsOfEachSize);
+  }
+
   @Override
   public long retainedBytes() {
-    return part.length;
+    return part.retainedBytes();
   }
 
   @Override
@@ -198,9 +209,9 @@ final class S3Upload extends Exports.Upload {
                       put.bucket(bucket)
                           .key(key)
                           .metadata(Map.of(WRITER, writer))
-                          .contentMD5(S3Store.md5(part, filled))
+                          .contentMD5(part.md5())
                           .overrideConfiguration(condition),
-                  body()));
+                  part.body()));
       return;
     }
     sendPart();
@@ -221,6 +232,7 @@ final class S3Upload extends Exports.Upload {
 
   @Override
   public void close() {
+    part.close();
     if (uploadId instanceof String id) {
       uploadId = null;
       try {
@@ -251,6 +263,9 @@ final class S3Upload extends Exports.Upload {
   private void sendPart() {
     String id = id();
     int number = parts.size() + 1;
+    Duration timeout =
+        S3Clients.ATTEMPT_TIMEOUT.multipliedBy(
+            Math.max(1, Math.ceilDiv(part.size(), FIRST_PART_BYTES)));
     String tag =
         request(
                 () ->
@@ -260,16 +275,12 @@ final class S3Upload extends Exports.Upload {
                                 .key(key)
                                 .uploadId(id)
                                 .partNumber(number)
-                                .contentMD5(S3Store.md5(part, filled)),
-                        body()))
+                                .overrideConfiguration(own -> own.apiCallAttemptTimeout(timeout))
+                                .contentMD5(part.md5()),
+                        part.body()))
             .eTag();
     parts.add(tag);
-    filled = 0;
-  }
-
-  private RequestBody body() {
-    return RequestBody.fromContentProvider(
-        () -> new ByteArrayInputStream(part, 0, filled), filled, "application/octet-stream");
+    part.clear();
   }
 
   private <T> T request(Supplier<T> request) {

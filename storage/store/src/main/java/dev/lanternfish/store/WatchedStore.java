@@ -223,7 +223,7 @@ public final class WatchedStore implements ObjectStore {
       public void write(byte[] bytes, int offset, int length) {
         unsentBytes += length;
         // A part is sent when the first byte after it comes.
-        long sent = (unsentBytes - 1) / S3Upload.PART_BYTES * S3Upload.PART_BYTES;
+        long sent = (unsentBytes - 1) / S3Upload.FIRST_PART_BYTES * S3Upload.FIRST_PART_BYTES;
         unsentBytes -= sent;
         if (sent > 0) {
           inTurn(StoreGate.Kind.WRITE, sent, () -> append(bytes, offset, length));

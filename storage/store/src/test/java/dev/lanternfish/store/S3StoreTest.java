@@ -12,6 +12,10 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
+import org.junit.jupiter.params.provider.CsvSource;
+import java.util.Random;
+import java.util.LongSummaryStatistics;
+import java.util.Arrays;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -121,7 +125,7 @@ class S3StoreTest extends ObjectStoreContract {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {0, 10, S3Upload.PART_BYTES})
+  @ValueSource(ints = {0, 10, S3Upload.FIRST_PART_BYTES})
   void anExportLandsAtMostOnce(int size) {
     try (ObjectStore store =
         ObjectStores.open("s3://" + Minio.BUCKET + "/once" + size, minio.settings())) {
@@ -137,6 +141,41 @@ class S3StoreTest extends ObjectStoreContract {
         store.exports().discard("key", spent.id());
       }
       assertThat(store.stat("key")).isEmpty();
+    }
+  }
+
+  @Test
+  void theMostPartsThatS3TakesHoldFiveTerabytes() {
+    LongSummaryStatistics sizes =
+        IntStream.range(0, 10_000)
+            .mapToLong(index -> S3Upload.partBytes(index, S3Upload.PARTS_OF_EACH_SIZE))
+            .summaryStatistics();
+
+    assertThat(sizes.getSum()).isGreaterThan(5_000_000_000_000L);
+    assertThat(sizes.getMin()).isGreaterThanOrEqualTo(5 << 20);
+    assertThat(sizes.getMax()).isLessThanOrEqualTo(5L << 30);
+  }
+
+  /** Here each part is twice the one before: 5, 10 and 20 MiB, and then the rest. */
+  @ParameterizedTest
+  @CsvSource({"15, 0, 2", "15, 1, 3", "35, -1, 3", "41, 77, 4"})
+  void partsGrowWithoutGrowingTheHeap(int mebibytes, int more, int parts) {
+    var random = new Random(mebibytes + more);
+    byte[] content = new byte[(mebibytes << 20) + more];
+    random.nextBytes(content);
+    try (S3Client client = S3Clients.client(minio.settings());
+        ObjectStore store = ObjectStores.open("s3://" + Minio.BUCKET, minio.settings());
+        var upload = new S3Upload(client, Minio.BUCKET, "grown", true, 1)) {
+      for (int at = 0, count; at < content.length; at += count) {
+        count = Math.min(content.length - at, random.nextInt(1 << random.nextInt(25)));
+        upload.write(content, at, count);
+        assertThat(upload.retainedBytes()).isLessThanOrEqualTo(S3Upload.FIRST_PART_BYTES);
+      }
+      Exports.Token token = upload.park();
+
+      assertThat(token.parts()).hasSize(parts);
+      assertThat(store.exports().finish("grown", token, store.stat("grown").orElse(null))).isTrue();
+      assertThat(Arrays.mismatch(store.get("grown").orElseThrow(), content)).isEqualTo(-1);
     }
   }
 

@@ -19,28 +19,61 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.HashMap;
+import com.google.common.base.Strings;
+import dev.lanternfish.tables.copy.FileEnding;
+import dev.lanternfish.tables.copy.FileEnding.Compression;
 
-/** The format that a COPY's options, or else its file's name, choose. */
-record CopyOptions(Map<String, String> options, String defaultFormat, ZoneId zone) {
+/** The format and compression that a COPY's options, or else its file's name, choose. */
+record CopyOptions(Map<String, String> options, FileEnding ending, ZoneId zone) {
+  /** Readers take a file with one of these endings for a container that COPY does not write. */
+  private static final Set<String> NOT_WRITTEN =
+      Set.of(
+          "xlsx", "xlsm", "xlsb", "xls", "ods", "docx", "pdf", "avro", "orc", "arrow", "feather",
+          "sqlite", "duckdb", "zip", "7z", "rar", "tar", "tgz", "gz", "gzip", "zst", "zstd", "bz2",
+          "xz", "lz4", "lzo", "br", "snappy");
+
+  /** A query may build such a document itself, so only FORMAT can say what is meant. */
+  private static final Set<String> DOCUMENTS = Set.of("json", "xml", "html", "yaml", "yml");
+
   static CopyOptions of(UtilityStatement.CopyFrom copy, StatementScope scope) {
-    return new CopyOptions(
-        copy.options(),
-        isNamed(copy.path(), "parquet") ? "parquet" : "text",
-        scope.caller().settings().timeZone());
+    FileEnding ending = FileEnding.of(Strings.nullToEmpty(copy.path()));
+    Map<String, String> options = new HashMap<>(copy.options());
+    if (!options.containsKey("format") && ending.extension().equals("csv")) {
+      // A file of tabs under this name is in the text format, whose escapes CSV would misread.
+      options.putIfAbsent("delimiter", ",");
+    }
+    return withFormat(options, ending, scope);
   }
 
   static CopyOptions of(UtilityStatement.CopyTo copy, StatementScope scope) {
-    return new CopyOptions(
-        copy.options(),
-        isNamed(copy.path(), "parquet")
-            ? "parquet"
-            : isNamed(copy.path(), "jsonl") || isNamed(copy.path(), "ndjson") ? "json" : "text",
-        scope.caller().settings().timeZone());
+    FileEnding ending = FileEnding.of(Strings.nullToEmpty(copy.path()));
+    if (NOT_WRITTEN.contains(ending.extension())) {
+      throw refusal(
+          "COPY does not write .%s files; end the path in .csv, .jsonl or .parquet, and add .gz or .zst to compress the first two"
+              .formatted(ending.extension()));
+    }
+    if (DOCUMENTS.contains(ending.extension()) && !copy.options().containsKey("format")) {
+      throw refusal(
+          "a path that ends in .%s does not say which format COPY is to write; give FORMAT json for an object on each line, or FORMAT text or csv"
+              .formatted(ending.extension()));
+    }
+    CopyOptions chosen = withFormat(copy.options(), ending, scope);
+    if (chosen.family() == Family.PARQUET && ending.compression() != Compression.NONE) {
+      throw refusal("a Parquet file is compressed inside; end the path in .parquet");
+    }
+    return chosen;
   }
 
-  private static boolean isNamed(@Nullable String path, String extension) {
-    return path != null && path.toLowerCase(Locale.ROOT).endsWith("." + extension);
+  private static CopyOptions withFormat(
+      Map<String, String> given, FileEnding ending, StatementScope scope) {
+    Map<String, String> options = new HashMap<>(given);
+    ending.impliedFormat().ifPresent(format -> options.putIfAbsent("format", format));
+    return new CopyOptions(options, ending, scope.caller().settings().timeZone());
+  }
+
+  private static SqlException refusal(String message) {
+    return new SqlException(SqlState.FEATURE_NOT_SUPPORTED, message);
   }
 
   /** Writes a query's rows, and returns their count. */
@@ -57,7 +90,7 @@ record CopyOptions(Map<String, String> options, String defaultFormat, ZoneId zon
   }
 
   Family family() {
-    String format = options.getOrDefault("format", defaultFormat).toLowerCase(Locale.ROOT);
+    String format = options.getOrDefault("format", "text").toLowerCase(Locale.ROOT);
     Family family =
         switch (format) {
           case "binary" -> Family.BINARY;
@@ -90,13 +123,23 @@ record CopyOptions(Map<String, String> options, String defaultFormat, ZoneId zon
   }
 
   private static SqlException notLoaded(String format) {
-    return new SqlException(
-        SqlState.FEATURE_NOT_SUPPORTED,
+    return refusal(
         "COPY does not load %s; use INSERT INTO ... SELECT * FROM read_%s(...)"
             .formatted(format, format.toLowerCase(Locale.ROOT)));
   }
 
   Encoding encoding() {
+    Encoding plain = uncompressed();
+    return (columns, pages, out) -> {
+      // After a failure the file is given up, so the stream is not closed, which would write more.
+      OutputStream compressed = ending.compression().compress(out);
+      long count = plain.write(columns, pages, compressed);
+      compressed.close();
+      return count;
+    };
+  }
+
+  private Encoding uncompressed() {
     return switch (family()) {
       case DELIMITED -> new CopyLines(CopyFormat.of(options, zone)::writer)::write;
       case BINARY -> BinaryCopy::write;
