@@ -32,7 +32,7 @@ final class S3Clients {
 
   /** One whose connections and timers belong to the process, so that it needs no closing. */
   static S3Client onSharedConnections(S3Settings settings) {
-    S3ClientBuilder builder = builder(settings).httpClient(Shared.HTTP);
+    S3ClientBuilder builder = builder(settings, RequestCounts.OUTSIDE).httpClient(Shared.HTTP);
     builder.overrideConfiguration(
         builder.overrideConfiguration().toBuilder()
             .scheduledExecutorService(Shared.TIMERS)
@@ -61,11 +61,14 @@ final class S3Clients {
     }
   }
 
-  static S3Client client(S3Settings settings) {
-    return builder(settings).httpClientBuilder(http().maxConnections(CONNECTIONS)).build();
+  /** For a store whose keys all start with this prefix. */
+  static S3Client client(S3Settings settings, String prefix) {
+    return builder(settings, RequestCounts.ofStore(prefix))
+        .httpClientBuilder(http().maxConnections(CONNECTIONS))
+        .build();
   }
 
-  private static S3ClientBuilder builder(S3Settings settings) {
+  private static S3ClientBuilder builder(S3Settings settings, RequestCounts counts) {
     S3ClientBuilder builder =
         S3Client.builder()
             .credentialsProvider(settings.credentials())
@@ -80,6 +83,7 @@ final class S3Clients {
                     options
                         .defaultProfileFile(ProfileFile.aggregator().build())
                         .addExecutionInterceptor(new PaddedCompletions())
+                        .addExecutionInterceptor(counts)
                         .apiCallAttemptTimeout(ATTEMPT_TIMEOUT)
                         .retryStrategy(
                             AwsRetryStrategy.standardRetryStrategy().toBuilder()

@@ -66,7 +66,7 @@ public final class S3Store implements ObjectStore {
 
   /** Takes a prefix that is empty or ends with a slash. Makes no request. */
   public S3Store(String bucket, String prefix, S3Settings settings) {
-    this(bucket, prefix, settings, S3Clients.client(settings), null);
+    this(bucket, prefix, settings, S3Clients.client(settings, prefix), null);
   }
 
   private S3Store(
@@ -129,10 +129,7 @@ public final class S3Store implements ObjectStore {
   @Override
   public void put(String key, byte[] content) {
     PutObjectRequest.Builder put =
-        PutObjectRequest.builder()
-            .bucket(bucket)
-            .key(prefix + key)
-            .contentMD5(md5(content));
+        PutObjectRequest.builder().bucket(bucket).key(prefix + key).contentMD5(md5(content));
     Write write =
         condition ->
             client.putObject(

@@ -66,7 +66,7 @@ public final class Minio implements AutoCloseable {
   }
 
   public void createBucket(String name) {
-    try (S3Client client = S3Clients.client(settings())) {
+    try (S3Client client = S3Clients.client(settings(), "")) {
       client.createBucket(create -> create.bucket(name));
     }
   }

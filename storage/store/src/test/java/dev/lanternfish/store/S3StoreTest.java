@@ -9,13 +9,12 @@ import dev.lanternfish.store.catalog.Change;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
-import java.util.UUID;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.util.Random;
-import java.util.LongSummaryStatistics;
 import java.util.Arrays;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterAll;
@@ -23,6 +22,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import software.amazon.awssdk.services.s3.S3Client;
 
@@ -163,7 +163,7 @@ class S3StoreTest extends ObjectStoreContract {
     var random = new Random(mebibytes + more);
     byte[] content = new byte[(mebibytes << 20) + more];
     random.nextBytes(content);
-    try (S3Client client = S3Clients.client(minio.settings());
+    try (S3Client client = S3Clients.client(minio.settings(), "");
         ObjectStore store = ObjectStores.open("s3://" + Minio.BUCKET, minio.settings());
         var upload = new S3Upload(client, Minio.BUCKET, "grown", true, 1)) {
       for (int at = 0, count; at < content.length; at += count) {
@@ -182,7 +182,7 @@ class S3StoreTest extends ObjectStoreContract {
   @Test
   void aVersionedBucketKeepsOneVersionOfTheHead() {
     minio.createBucket("versioned");
-    try (S3Client client = S3Clients.client(minio.settings());
+    try (S3Client client = S3Clients.client(minio.settings(), "");
         ObjectStore store = ObjectStores.open("s3://versioned", minio.settings())) {
       client.putBucketVersioning(
           bucket -> bucket.bucket("versioned").versioningConfiguration(it -> it.status("Enabled")));
@@ -202,7 +202,7 @@ class S3StoreTest extends ObjectStoreContract {
 
   @Test
   void aBucketWithObjectLockTakesCommits() {
-    try (S3Client client = S3Clients.client(minio.settings());
+    try (S3Client client = S3Clients.client(minio.settings(), "");
         ObjectStore store = ObjectStores.open("s3://locked", minio.settings())) {
       client.createBucket(bucket -> bucket.bucket("locked").objectLockEnabledForBucket(true));
       client.putObjectLockConfiguration(

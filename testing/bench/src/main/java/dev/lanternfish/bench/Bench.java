@@ -20,6 +20,7 @@ import dev.lanternfish.bench.job.RefreshBench;
 import dev.lanternfish.bench.job.SearchBench;
 import dev.lanternfish.bench.job.ShapesBench;
 import dev.lanternfish.bench.job.SharesBench;
+import dev.lanternfish.bench.job.StoreRequestsBench;
 import dev.lanternfish.bench.job.TokensBench;
 import dev.lanternfish.bench.job.WaitingBench;
 import dev.lanternfish.bench.job.WholeTableBench;
@@ -57,6 +58,7 @@ import picocli.CommandLine.Command;
       EmbeddingsBench.class,
       AttachmentsBench.class,
       StorageBench.class,
+      StoreRequestsBench.class,
       FeedBench.class,
       AnswersBench.class,
       AnalystsBench.class,

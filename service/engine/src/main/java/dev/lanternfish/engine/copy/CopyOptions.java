@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.copy;
 
+import com.google.common.base.Strings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
@@ -8,21 +9,20 @@ import dev.lanternfish.pgwire.BinaryCopy;
 import dev.lanternfish.pgwire.Format;
 import dev.lanternfish.sql.statement.UtilityStatement;
 import dev.lanternfish.tables.copy.CopyFormat;
+import dev.lanternfish.tables.copy.FileEnding;
+import dev.lanternfish.tables.copy.FileEnding.Compression;
 import dev.lanternfish.tables.copy.JsonLines;
 import io.trino.spi.Page;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.ZoneId;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.HashMap;
-import com.google.common.base.Strings;
-import dev.lanternfish.tables.copy.FileEnding;
-import dev.lanternfish.tables.copy.FileEnding.Compression;
 
 /** The format and compression that a COPY's options, or else its file's name, choose. */
 record CopyOptions(Map<String, String> options, FileEnding ending, ZoneId zone) {

@@ -10,6 +10,7 @@ import dev.lanternfish.expr.nearest.Codebook;
 import dev.lanternfish.expr.nearest.Codes;
 import dev.lanternfish.expr.nearest.UnitVectors;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.tables.io.CountedCaches;
 import io.trino.spi.Page;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -45,7 +46,7 @@ public final class IndexFiles {
           .<String, Codebook>weigher((_, read) -> read.lists() * read.dimensions() * Float.BYTES)
           .build();
   private final Cache<String, Codes> codes =
-      Caffeine.newBuilder()
+      CountedCaches.named("vector_codes")
           .maximumWeight(Runtime.getRuntime().maxMemory() / 10)
           .expireAfterAccess(KEPT_UNUSED)
           .<String, Codes>weigher((_, read) -> read.bytes())

@@ -1,11 +1,11 @@
 package dev.lanternfish.tables.iceberg;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.StoreException;
+import dev.lanternfish.tables.io.CountedCaches;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import java.io.ByteArrayOutputStream;
@@ -31,12 +31,12 @@ public final class MetadataFiles implements FileIO {
 
   private final transient Locations locations;
   private final transient Cache<String, byte[]> contents =
-      Caffeine.newBuilder()
+      CountedCaches.named("metadata_files")
           .maximumWeight(CACHED_BYTES)
           .<String, byte[]>weigher((_, bytes) -> bytes.length)
           .build();
   private final transient Cache<String, TableMetadata> tables =
-      Caffeine.newBuilder().maximumSize(CACHED_TABLES).build();
+      CountedCaches.named("table_metadata").maximumSize(CACHED_TABLES).build();
 
   private final transient ManifestIndex index = new ManifestIndex(this);
 

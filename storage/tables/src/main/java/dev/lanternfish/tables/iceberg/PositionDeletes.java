@@ -7,9 +7,9 @@ import static org.apache.iceberg.MetadataColumns.DELETE_FILE_PATH;
 import static org.apache.iceberg.MetadataColumns.DELETE_FILE_POS;
 
 import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.tables.io.CountedCaches;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.parquet.Channel;
@@ -63,7 +63,7 @@ public final class PositionDeletes {
 
   /** Each split of a data file needs the same ones. */
   private final Cache<Key, RoaringBitmap> recent =
-      Caffeine.newBuilder()
+      CountedCaches.named("deletes")
           .maximumWeight(CACHED_BYTES)
           .<Key, RoaringBitmap>weigher((_, positions) -> ENTRY_BYTES + positions.getSizeInBytes())
           .build();

@@ -15,6 +15,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.StoreException;
+import dev.lanternfish.tables.io.CountedCaches;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.io.RangeCache;
@@ -65,7 +66,7 @@ public final class ParquetFiles {
   private final Locations locations;
   private final RangeCache cache;
   private final Cache<ScanSource.File, Footer> footers =
-      Caffeine.newBuilder()
+      CountedCaches.named("footers")
           .maximumWeight(CACHED_COLUMN_CHUNKS)
           .<ScanSource.File, Footer>weigher((_, footer) -> weight(footer))
           .build();
@@ -93,7 +94,7 @@ public final class ParquetFiles {
           .build();
 
   private final Cache<ScanSource.File, PageIndexes> indexes =
-      Caffeine.newBuilder()
+      CountedCaches.named("page_indexes")
           .maximumWeight(CACHED_INDEX_BYTES)
           .<ScanSource.File, PageIndexes>weigher(
               (file, read) -> file.uri().length() + read.retainedBytes())

@@ -4,10 +4,10 @@ import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.cli.local.ScratchCluster;
 import com.github.luben.zstd.ZstdInputStream;
 import com.google.common.base.Ascii;
+import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.local.ScratchCluster;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.sql.SQLException;
@@ -15,12 +15,12 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** COPY TO a file: what its name implies, and Parquet of numerics that have no declared scale. */
 class ExportFormatsTest {

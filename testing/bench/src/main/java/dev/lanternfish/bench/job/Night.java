@@ -71,6 +71,7 @@ final class Night {
   private void work(long stored) throws Exception {
     var analysts = new Analysts(rig, settings.analysts, ANALYSTS_PAUSE, OTHER_QUESTIONS);
     settings.announce("Submitting the jobs");
+    var nodes = new NodeWatch(rig);
     PoolCounts atSubmit = counts();
     int earlierQueries = analysts.waitsAfter(0).queries().size();
     Future<Duration> job = start(() -> rig.runJob(name));
@@ -86,9 +87,12 @@ final class Night {
 
     Duration elapsed;
     PoolCounts atCommit;
-    try {
+    NodeCounts ofNodes;
+    try (nodes) {
       elapsed = job.get();
       atCommit = counts();
+      ofNodes = nodes.sinceStart();
+      System.out.print(ofNodes.table());
     } finally {
       check("the faults", faults::close);
     }
@@ -117,6 +121,7 @@ final class Night {
     report.addGateways(atEnd);
     report.addAnalysts(analysts.waitsAfter(earlierQueries), settings.scans, scans.answers());
     check("the feed", () -> report.addFeed(feeder, elapsed));
+    report.addStore(ofNodes, elapsed);
     report.addFaults(faults.inflicted());
     check("the limits", atEnd::checkLimits);
     if (report.passed()) {

@@ -132,6 +132,20 @@ final class NightReport {
         feeder.visible.percentile(100));
   }
 
+  void addStore(NodeCounts counts, Duration elapsed) {
+    double seconds = elapsed.toMillis() / 1e3;
+    if (counts.requests() == 0) {
+      add("store", "a directory, whose requests are not counted; give --minio");
+    } else {
+      add(
+          "store",
+          "%,.0f requests/s, %,.0f MB/s",
+          counts.requests() / seconds,
+          counts.megabytes() / seconds);
+    }
+    add("hits", "%s", counts.hitRates());
+  }
+
   void addFaults(List<String> faults) {
     add("faults", "%s", faults.isEmpty() ? "none by this command" : String.join("; ", faults));
   }

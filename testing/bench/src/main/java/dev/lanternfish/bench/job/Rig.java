@@ -1,9 +1,11 @@
 package dev.lanternfish.bench.job;
 
+import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.collect.MoreCollectors.onlyElement;
 
 import com.google.common.collect.HashMultiset;
+import dev.lanternfish.bench.faults.StoreNodes;
 import dev.lanternfish.bench.session.RetryingSession;
 import dev.lanternfish.cli.demo.DigestCheck;
 import dev.lanternfish.cli.demo.JobReport;
@@ -17,6 +19,7 @@ import dev.lanternfish.cli.local.ScratchCluster;
 import dev.lanternfish.cli.tickets.Tickets;
 import dev.lanternfish.fakemodel.FakeModelClient;
 import dev.lanternfish.fakemodel.Stats;
+import dev.lanternfish.server.NodeConfig;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.ObjectStores;
 import dev.lanternfish.store.S3Settings;
@@ -40,12 +43,19 @@ final class Rig implements AutoCloseable {
   final String password;
 
   private final RigOptions options;
-  private final ScratchCluster scratch = new ScratchCluster();
+  private final ScratchCluster scratch;
+  private final @Nullable StoreNodes ownStore;
   private final @Nullable FakeModelProcess ownGateway;
   private final String url;
 
   Rig(RigOptions options) throws IOException, InterruptedException, SQLException {
     this.options = options;
+    checkArgument(options.minio == null || options.nodesOf == null, "--minio excludes --nodes-of");
+    scratch = new ScratchCluster(options.minio == null ? Map.of() : StoreNodes.ENVIRONMENT);
+    ownStore =
+        options.minio == null
+            ? null
+            : new StoreNodes(options.minio, scratch.dir().resolve("minio"), "127.0.0.1", 1);
 
     if (options.gateway == null) {
       ownGateway = FakeModelProcess.start();
@@ -61,7 +71,7 @@ final class Rig implements AutoCloseable {
           ClusterShape.onFreePorts(scratch.dir(), options.workers, options.coordinators)
               .withWorkerMemory(options.workerMemory)
               .withCoordinatorMemory(options.coordinatorMemory);
-      start(shape);
+      start(ownStore == null ? shape : shape.withStore(ownStore.start()));
       List<String> hosts = new ArrayList<>();
       for (int i = 0; i < options.coordinators; i++) {
         hosts.add("127.0.0.1:" + (shape.port() + i));
@@ -155,10 +165,13 @@ final class Rig implements AutoCloseable {
   }
 
   ObjectStore openStore() throws IOException {
-    String location =
-        isLocal() ? cluster().shape().orElseThrow().store().location() : options.store;
+    if (isLocal()) {
+      NodeConfig.Store store = cluster().shape().orElseThrow().store();
+      return ObjectStores.open(
+          store.location(), new S3Settings(store.s3Endpoint(), StoreNodes.ENVIRONMENT));
+    }
     return ObjectStores.open(
-        Objects.requireNonNull(location, "--store is not given"),
+        Objects.requireNonNull(options.store, "--store is not given"),
         new S3Settings(options.s3Endpoint, System.getenv()));
   }
 
@@ -232,6 +245,7 @@ final class Rig implements AutoCloseable {
   @Override
   public void close() throws IOException {
     try (scratch;
+        ownStore;
         ownGateway) {
       if (options.keepLogs != null) {
         for (LocalNode node : localNodes()) {

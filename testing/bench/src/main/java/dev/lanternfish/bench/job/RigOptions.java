@@ -68,6 +68,11 @@ public final class RigOptions {
   @Option(names = "--coordinator-memory", description = "Not with --nodes-of.")
   NodeMemory coordinatorMemory = NodeMemory.parse("1g");
 
+  @Option(
+      names = "--minio",
+      description = "The MinIO program, to hold a local cluster's store. Not with --nodes-of.")
+  @Nullable Path minio;
+
   @Option(names = "--quota", description = "Requests a second.")
   long quota = 15_000;
 
