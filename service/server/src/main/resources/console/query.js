@@ -6,6 +6,9 @@ import { element, find, note, show, sleep, table } from "./elements.js";
 const STATUS = { IDLE: "", IN_TRANSACTION: "In a transaction: COMMIT or ROLLBACK", FAILED: "In a failed transaction: ROLLBACK" };
 const LONG_TEXT = 40;
 
+/** The second form covers a statement in which the keyword is misspelt or left out. */
+const MAY_HOLD_PASSWORD = /password|\b(create|alter)\s+(user|role)\b/i;
+
 export const showStatus = (status) => show("#status", STATUS[status]);
 
 function cell(value) {
@@ -38,10 +41,14 @@ async function outcome(run, sent) {
   }
 }
 
-/** Keeps the run for the page that follows a reload, unless its user has signed out. */
+/** Keeps the run for the page that follows a reload, unless its user has signed out. A password is never kept. */
 function remember(run) {
-  if (sessionStorage.token && run.sql.length <= MAX_REQUEST_BYTES) sessionStorage.run = JSON.stringify(run);
+  if (!sessionStorage.token || run.sql.length > MAX_REQUEST_BYTES) return;
+  sessionStorage.run = JSON.stringify(MAY_HOLD_PASSWORD.test(run.sql) ? { ...run, sql: "", withheld: true } : run);
 }
+
+/** An error can quote its statement, so of a run whose text is withheld only the code is shown. */
+const withoutQuotes = (reply) => ({ ...reply, error: reply.error?.replace(/.*(\(SQLSTATE \w+\))$/s, "The run failed $1") });
 
 const failure = (message) => element("pre", { className: "failed" }, message);
 
@@ -67,7 +74,8 @@ export function startQueryBox(report) {
     [run.disabled, stop.disabled] = [true, false];
     show("#result", note("Running."));
     try {
-      showOutcome(await outcome(started, sent));
+      const reply = await outcome(started, sent);
+      showOutcome(started.withheld ? withoutQuotes(reply) : reply);
     } catch (error) {
       show("#result", failure(error.message));
     }

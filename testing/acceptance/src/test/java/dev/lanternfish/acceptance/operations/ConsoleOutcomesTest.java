@@ -1,5 +1,7 @@
 package dev.lanternfish.acceptance.operations;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -140,6 +142,27 @@ class ConsoleOutcomesTest extends InBrowser {
 
     eventually(() -> assertThat(text("#result")).isEqualTo("INSERT 0 1"));
     assertThat(sql.rows("TABLE notes")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "CREATE USER cy PASSWORD 'hunter2-hunter2' | CREATE ROLE",
+        "create user di pasword 'hunter2-hunter2' | 42601",
+        "ALTER /* a comment */ ROLE admin PASSWORD hunter2 | 42601"
+      })
+  void aReloadBringsBackNoPassword(String statement, String outcome) throws Exception {
+    runFor(statement, outcome);
+    browser.navigate().refresh();
+
+    eventually(() -> assertThat(text("#result")).contains(outcome));
+    assertThat(find("[name=sql]").getDomProperty("value")).isEmpty();
+    assertThat(browser.getPageSource()).doesNotContain("hunter2");
+    assertThat(browser.executeScript("return JSON.stringify([sessionStorage, localStorage])"))
+        .asString()
+        .doesNotContain("hunter2");
   }
 
   @Test
