@@ -1,5 +1,6 @@
 package dev.lanternfish.catalog;
 
+import java.util.Optional;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -32,6 +33,8 @@ public record ModelEntry(
     long poolRevision,
     @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AnswerLifetime lifetime,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Pool> formerPools) {
+  public static final String SHARE_ANSWERS = "share_answers";
+
   /**
    * @param options the name and prices that differ from the model's there
    */
@@ -79,6 +82,12 @@ public record ModelEntry(
   /** Checks the options, and joins the model with its gateways. */
   public Model resolve(CatalogView catalog) {
     return ModelOptions.parse(this, catalog);
+  }
+
+  /** The role whose members share its answers, if it names one. */
+  public Optional<String> sharingRole() {
+    return Optional.ofNullable(options.get(SHARE_ANSWERS))
+        .filter(value -> !value.equalsIgnoreCase("all") && !value.equalsIgnoreCase("user"));
   }
 
   public ModelEntry withOptions(Map<String, String> changed) {

@@ -54,8 +54,9 @@ final class ModelOptions {
    *       journal/checked-packing.md and docs/internals/benchmarks.md.
    *   <li>{@code fallback_gateway} keeps work going in an outage. It is off, since it needs a
    *       second gateway that serves the same model. Set it where there is one.
-   *   <li>{@code share_answers = 'user'} hides from each user what others have asked. It is off,
-   *       since each then pays for the same answer. Turn it on where that is secret.
+   *   <li>{@code share_answers}, as a role or {@code 'all'}, lets users pay once for the same
+   *       answer. It is off, since they can then confirm a guess at each other's texts. Name a role
+   *       whose members may read the same tables. See journal/whose-answers.md.
    *   <li>{@code structured_output = 'prompt'} reaches a model that mishandles schemas. It is off,
    *       since more answers then miss their shape. Turn it on for such a model.
    *   <li>{@code parameters} and {@code max_output_tokens} pass a provider's own options and
@@ -95,7 +96,7 @@ final class ModelOptions {
             given
                 .optional("reuse_answers", Quantities::flag)
                 .orElse(temperature == null || temperature == 0),
-            constant(given, "share_answers", Model.Sharing.ALL),
+            sharing(given.optional(ModelEntry.SHARE_ANSWERS, value -> value).orElse("user"), catalog),
             given
                 .optional("cache_ttl", value -> Quantities.duration(value, ChronoUnit.SECONDS))
                 .orElse(DEFAULT_CACHE_TTL),
@@ -138,6 +139,22 @@ final class ModelOptions {
     return given
         .optional(name, value -> Quantities.constant(value, otherwise.getDeclaringClass()))
         .orElse(otherwise);
+  }
+
+  private static Model.Sharing sharing(String value, CatalogView catalog) {
+    return switch (value.toLowerCase(Locale.ROOT)) {
+      case "all" -> Model.Sharing.ALL;
+      case "user" -> Model.Sharing.USER;
+      default ->
+          catalog
+              .get(Keyspace.ROLES, value)
+              .map(role -> Model.Sharing.ofRole(role.id()))
+              .orElseThrow(
+                  () ->
+                      invalid(
+                          "share_answers must be 'user', 'all' or a role, and role \"%s\" does not exist"
+                              .formatted(value)));
+    };
   }
 
   private static Optional<Double> temperature(String value) {

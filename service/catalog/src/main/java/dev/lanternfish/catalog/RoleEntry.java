@@ -1,5 +1,7 @@
 package dev.lanternfish.catalog;
 
+import dev.lanternfish.core.model.Model;
+import java.util.stream.Collectors;
 import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.pgwire.ScramVerifier;
 import java.util.Set;
@@ -43,6 +45,14 @@ public record RoleEntry(
 
   public static long saltOf(CatalogView catalog, String name) {
     return catalog.get(Keyspace.ROLES, name).map(RoleEntry::salt).orElse(-1L);
+  }
+
+  /** The roles whose stored answers a user shares. Being an administrator adds none. */
+  public static Set<Model.Sharing> sharingOf(CatalogView catalog, String user) {
+    return Principal.evenIfDropped(catalog, user).roles().stream()
+        .flatMap(role -> catalog.get(Keyspace.ROLES, role).stream())
+        .map(role -> Model.Sharing.ofRole(role.id()))
+        .collect(Collectors.toUnmodifiableSet());
   }
 
   public static boolean isReserved(String name) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.core.model;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
+import com.fasterxml.jackson.annotation.JsonValue;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -70,10 +72,22 @@ public record Model(
     PROMPT
   }
 
-  /** Who may use an answer that a user paid for. */
-  public enum Sharing {
-    ALL,
-    USER
+  /**
+   * Who may use an answer that a user paid for: everyone, that user, or the members of a role.
+   *
+   * @param name is stored with open batches, and a role's is part of its answers' keys
+   */
+  public record Sharing(@JsonValue String name) {
+    public static final Sharing ALL = new Sharing("ALL");
+    public static final Sharing USER = new Sharing("USER");
+
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    public Sharing {}
+
+    /** By the role's id, so that a later role of its name gets none of the answers. */
+    public static Sharing ofRole(long id) {
+      return new Sharing("role " + id);
+    }
   }
 
   public record Cache(long generation, Duration ttl) {}
@@ -209,7 +223,7 @@ public record Model(
     return Arrays.equals(AnswerIdentity.of(this, any), AnswerIdentity.of(other, any))
         && kind == other.kind
         && reuseAnswers == other.reuseAnswers
-        && sharing == other.sharing;
+        && sharing.equals(other.sharing);
   }
 
   /** Whether a job with a deadline may ask for the flex tier on this route. */

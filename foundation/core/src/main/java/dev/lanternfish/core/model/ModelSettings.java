@@ -1,5 +1,8 @@
 package dev.lanternfish.core.model;
 
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  *     It is 0 for a user whom an earlier release made.
  * @param answersOf in the refresh of a view, the {@code StatementContext.asker} whose answers the
  *     view has, unless that is this user
+ * @param roles the user's, as models would name them to share their answers
  */
 public record ModelSettings(
     ErrorPolicy errorPolicy,
@@ -22,6 +26,7 @@ public record ModelSettings(
     boolean showRows,
     long userSalt,
     @Nullable String answersOf,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Set<Model.Sharing> roles,
     Deferral deferral) {
   public static final ModelSettings DEFAULT =
       new ModelSettings(ErrorPolicy.ERROR, Cache.ON, true, 16, Budget.UNLIMITED);
@@ -51,6 +56,7 @@ public record ModelSettings(
         showRows,
         userSalt,
         answersOf,
+        Set.of(),
         Deferral.NONE);
   }
 

@@ -47,15 +47,6 @@ public record CacheNamespace(long id, String gateway, String pool) {
     return id == salt ? key : key.derive(id);
   }
 
-  /** The key on the model's common namespace, for one on a view's. Any other stays as it is. */
-  public static CallKey inCommon(Model model, CallKey key) {
-    if (model.common() == null || !model.reuseAnswers()) {
-      return key;
-    }
-    long salt = salt(model);
-    return of(model.inCommon()).turn(of(model).turn(key, salt), salt);
-  }
-
   /** The shards that a worker owns at present. */
   public BitSet shardsOf(Peer worker, Membership membership) {
     return assignment(membership).map(now -> now.shardsOf(worker)).orElseGet(BitSet::new);

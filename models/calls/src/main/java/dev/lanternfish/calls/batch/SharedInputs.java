@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.batch;
 
+import dev.lanternfish.calls.answers.AnswerScope;
+import dev.lanternfish.core.statement.StatementContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
@@ -23,6 +25,7 @@ import java.util.stream.Collectors;
  * @param models by call site, as the requests are worded
  */
 public record SharedInputs(
+    StatementContext statement,
     Deferral.Survey survey,
     Map<Integer, Model> models,
     List<BatchFile> files,
@@ -31,7 +34,7 @@ public record SharedInputs(
       new Method<>(
           "batches.remove-shared", SharedInputs.class, Remainder.class, Duration.ofHours(1));
 
-  public record Ordered(BatchFile file, Model model) {}
+  public record Ordered(BatchFile file, Model model, StatementContext statement) {}
 
   /**
    * @param borrowed the keys of the other files that had any of the inputs
@@ -41,7 +44,7 @@ public record SharedInputs(
   /** Blocks. A view's inputs are compared by their keys on the model's common namespace. */
   public Remainder remove(ObjectStore store) {
     var listed = new SeenKeys();
-    files.forEach(file -> commonKeys(new Ordered(file, modelOf(file)), store).forEach(listed::add));
+    files.forEach(file -> commonKeys(new Ordered(file, modelOf(file), statement), store).forEach(listed::add));
     var shared = new SeenKeys();
     Set<String> borrowed = new HashSet<>();
     for (Ordered other : others) {
@@ -63,7 +66,7 @@ public record SharedInputs(
     Model model = modelOf(file);
     Set<CallKey> unwanted =
         BatchKeys.read(store, file).stream()
-            .filter(key -> shared.contains(CacheNamespace.inCommon(model, key)))
+            .filter(key -> shared.contains(AnswerScope.sharedKey(model, statement, key)))
             .collect(Collectors.toSet());
     return RepeatRemoval.without(unwanted, file, model, survey, store);
   }
@@ -76,7 +79,7 @@ public record SharedInputs(
   private static List<CallKey> commonKeys(Ordered batch, ObjectStore store) {
     try {
       return Lists.transform(
-          BatchKeys.read(store, batch.file()), key -> CacheNamespace.inCommon(batch.model(), key));
+          BatchKeys.read(store, batch.file()), key -> AnswerScope.sharedKey(batch.model(), batch.statement(), key));
     } catch (SqlException e) {
       if (!BatchLines.isLost(e)) {
         throw e;

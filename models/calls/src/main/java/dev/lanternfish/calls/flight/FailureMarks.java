@@ -23,11 +23,13 @@ final class FailureMarks {
   private static final int REMEMBERED_TEXTS = 1000;
 
   private final Model model;
+  private final byte[] scope;
   private final Map<Long, Integer> failedRandomAnswers =
       CacheBuilder.newBuilder().maximumSize(REMEMBERED_TEXTS).<Long, Integer>build().asMap();
 
-  FailureMarks(Model model) {
+  FailureMarks(Model model, byte[] scope) {
     this.model = model;
+    this.scope = scope;
   }
 
   /** Called once for each call that fails. */
@@ -38,6 +40,7 @@ final class FailureMarks {
     long input =
         Hashing.sha256()
             .newHasher()
+            .putBytes(scope)
             .putBytes(AnswerIdentity.of(model, question))
             .putBytes(text.get())
             .hash()

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import dev.lanternfish.calls.answers.AnswerScope;
 import static dev.lanternfish.core.model.AnswerLifetime.GRACE_MILLIS;
 
 import dev.lanternfish.calls.answers.AnswerPage;
@@ -26,6 +27,9 @@ final class NamespaceAccess implements PackVerdicts.Place {
   final Model model;
   final PackVerdicts packVerdicts;
 
+  /** See {@link AnswerScope#of}. */
+  final byte[] scope;
+
   /** The statement, as {@link Stored#writer}. */
   final long writer;
 
@@ -45,6 +49,7 @@ final class NamespaceAccess implements PackVerdicts.Place {
     this.share = share;
     this.model = model;
     namespace = CacheNamespace.of(model);
+    scope = AnswerScope.of(model, statement);
     packVerdicts = new PackVerdicts(this, model.common() != null, services.loop());
 
     writer = ShardAssignment.hash(statement.id());

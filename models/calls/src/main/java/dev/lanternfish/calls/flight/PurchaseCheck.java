@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import dev.lanternfish.calls.answers.AnswerScope;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.outcomes.OutcomeTable;
@@ -138,7 +139,7 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
   }
 
   private CallKey inCommon() {
-    return CacheNamespace.inCommon(call.prompt().model(), flight.key());
+    return AnswerScope.sharedKey(call.prompt().model(), site.answers().statement, flight.key());
   }
 
   private @Nullable Flight awaitedBuyer() {

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import com.google.common.primitives.Bytes;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.wire.CallKey;
@@ -67,7 +68,7 @@ record QuestionMarks(NamespaceAccess namespace) {
 
   private long nameOf(Question question) {
     return Hashing.farmHashFingerprint64()
-        .hashBytes(AnswerIdentity.of(namespace.model, question))
+        .hashBytes(Bytes.concat(AnswerIdentity.of(namespace.model, question), namespace.scope))
         .asLong();
   }
 }

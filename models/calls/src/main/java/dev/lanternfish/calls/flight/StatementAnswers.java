@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import dev.lanternfish.calls.answers.AnswerScope;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -54,15 +55,12 @@ final class StatementAnswers {
     this.statement = statement;
     this.model = model;
     own = new NamespaceAccess(services, statement, share, model);
-    // The view's keys are another user's then, whose other answers are not for this one.
-    boolean foreign =
-        model.sharing() == Model.Sharing.USER && statement.models().answersOf() != null;
     common =
-        model.common() != null && model.reuseAnswers() && !foreign
+        AnswerScope.reachesCommon(model, statement)
             ? new NamespaceAccess(services, statement, share, model.inCommon())
             : null;
     searches = new SearchPacer(services.flusher(), share);
-    failureMarks = new FailureMarks(model);
+    failureMarks = new FailureMarks(model, own.scope);
     salt = CacheNamespace.salt(model);
     // A failure under one cap says nothing about another.
     run =

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.route;
 
+import dev.lanternfish.calls.answers.AnswerScope;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
@@ -48,8 +49,8 @@ final class KeyMaker {
       hash.update(
           (site.id() + " " + (site.outlastsStatement() ? "by row" : statement.id()))
               .getBytes(UTF_8));
-    } else if (site.model().sharing() == Model.Sharing.USER) {
-      hash.update(("user " + statement.asker()).getBytes(UTF_8));
+    } else {
+      hash.update(AnswerScope.of(site.model(), statement));
     }
     digest = hash.digest();
   }

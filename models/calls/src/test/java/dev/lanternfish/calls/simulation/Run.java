@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.simulation;
 
+import dev.lanternfish.core.model.Deferral;
+import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -64,6 +66,8 @@ final class Run {
   double sparePrice = 1;
   boolean reuseAnswers = true;
   Model.Sharing sharing = Model.Sharing.ALL;
+  Set<Model.Sharing> roles = Set.of();
+  @Nullable String answersOf;
   ModelSettings.Budget budget = ModelSettings.Budget.UNLIMITED;
   long maxHedges = Long.MAX_VALUE;
 
@@ -133,7 +137,7 @@ final class Run {
   Run start() {
     var settings =
         new ModelSettings(
-            ModelSettings.ErrorPolicy.NULL, cache, hedging, 16, budget, resumes, false, 0, null);
+            ModelSettings.ErrorPolicy.NULL, cache, hedging, 16, budget, resumes, false, 0, answersOf, roles, Deferral.NONE);
     var now = Instant.ofEpochMilli((long) (1000 * world.time.seconds()) + clockSkewMillis);
     context =
         new StatementContext(

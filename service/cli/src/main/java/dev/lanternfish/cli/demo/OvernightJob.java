@@ -57,7 +57,7 @@ public record OvernightJob(Tickets tickets, String source, Extent extent, Varian
 
   public static void addModel(Sql sql, String name, int packRows) throws SQLException {
     sql.run(
-        "CREATE MODEL %s WITH (gateway = 'main', kind = 'chat', name = 'quill-small', input_price = 0.15, output_price = 0.60, pack_rows = %d)"
+        "CREATE MODEL %s WITH (gateway = 'main', kind = 'chat', name = 'quill-small', input_price = 0.15, output_price = 0.60, pack_rows = %d, share_answers = 'all')"
             .formatted(name, packRows));
   }
 

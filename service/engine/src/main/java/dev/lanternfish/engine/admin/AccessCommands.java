@@ -193,6 +193,14 @@ public final class AccessCommands {
   }
 
   private static void dropRole(CatalogView catalog, String name) {
+    for (ModelEntry model : catalog.list(Keyspace.MODELS)) {
+      if (model.sharingRole().equals(Optional.of(name))) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "role \"%s\" cannot be dropped because model %s names it in share_answers"
+                .formatted(name, model.name()));
+      }
+    }
     catalog.remove(Keyspace.ROLES, name);
     requireAnAdministrator(catalog);
     requireUnused(catalog, name, Keyspace.SCHEMAS, SchemaEntry::access, SchemaEntry::name);

@@ -43,8 +43,10 @@ final class RivalBatches {
         .filter(batch -> counts.test(batch, batch.order(catalog)))
         .filter(batch -> !taken.contains(batch.file().key()) && mayAnswerUnseen(batch))
         .map(
-            batch ->
-                new SharedInputs.Ordered(batch.file(), batch.order(catalog).model(batch.file())))
+            batch -> {
+              BatchOrder order = batch.order(catalog);
+              return new SharedInputs.Ordered(batch.file(), order.model(batch.file()), order.statement());
+            })
         .filter(each -> models.stream().anyMatch(own -> own.name().equals(each.model().name())));
   }
 

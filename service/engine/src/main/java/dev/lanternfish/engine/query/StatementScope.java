@@ -234,6 +234,7 @@ public record StatementScope(
                 .map(RelationEntry.Materialized::asker)
                 .filter(first -> !first.equals(ownAsker()))
                 .orElse(null),
+            RoleEntry.sharingOf(caller.definitions(), user()),
             deferral));
   }
 

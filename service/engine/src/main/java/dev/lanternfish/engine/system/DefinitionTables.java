@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.system;
 
+import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.Keyspace;
@@ -87,7 +88,7 @@ final class DefinitionTables {
         .text("fallback_gateway", row -> row.entry().options().get("fallback_gateway"))
         .number("cached_input_price", row -> row.model().prices().cachedInput())
         .bool("reuse_answers", row -> row.model().reuseAnswers())
-        .text("share_answers", row -> row.model().sharing())
+        .text("share_answers", row -> row.entry().sharingRole().orElse(row.model().sharing().name().toLowerCase(Locale.ROOT)))
         .number("cache_write_price", row -> row.model().prices().cacheWrite());
   }
 

@@ -72,6 +72,8 @@ class Format4UpgradeTest extends Format3UpgradeTest {
       assertThat(ana.rows(query.formatted("shared", "small"))).isEqualTo(summaries("shared"));
       assertThat(gateway.client().stats().tag("private").rowsAnswered).isZero();
       assertThat(gateway.client().stats().tag("shared").rowsAnswered).isZero();
+      assertThat(admin.rows("SELECT name FROM system.models WHERE share_answers <> 'all'"))
+          .containsExactly(List.of("private"));
 
       assertThat(ana.rows(query.formatted("private", "private"))).isEqualTo(summaries("private"));
       assertThat(gateway.client().stats().tag("private").rowsAnswered).isEqualTo(60);

@@ -23,10 +23,10 @@ final class Schema {
     sql.run(
         """
         CREATE GATEWAY main WITH (url = %s, requests_per_second = %d, http = %s);
-        CREATE MODEL small WITH (gateway = 'main', kind = 'chat', name = 'quill-small');
-        CREATE MODEL packed WITH (gateway = 'main', kind = 'chat', name = 'quill-small', pack_rows = 8);
-        CREATE MODEL forgetful WITH (gateway = 'main', kind = 'chat', name = 'quill-small');
-        CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'quill-embed');
+        CREATE MODEL small WITH (gateway = 'main', kind = 'chat', name = 'quill-small', share_answers = 'all');
+        CREATE MODEL packed WITH (gateway = 'main', kind = 'chat', name = 'quill-small', pack_rows = 8, share_answers = 'all');
+        CREATE MODEL forgetful WITH (gateway = 'main', kind = 'chat', name = 'quill-small', share_answers = 'all');
+        CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'quill-embed', share_answers = 'all');
         CREATE TABLE source (id bigint);
         CREATE TABLE ledger_a (tag text, id bigint, answer text);
         CREATE TABLE ledger_b (tag text, id bigint, answer text);

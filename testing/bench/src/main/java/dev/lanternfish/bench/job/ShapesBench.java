@@ -118,7 +118,7 @@ public final class ShapesBench implements Callable<Integer> {
           """
           ALTER GATEWAY main SET (requests_per_second = 2700);
           CREATE GATEWAY slow WITH (url = '%s', requests_per_second = 300, http = '2');
-          CREATE MODEL large WITH (gateway = 'slow', name = 'quill-large')"""
+          CREATE MODEL large WITH (gateway = 'slow', name = 'quill-large', share_answers = 'all')"""
               .formatted(slow.url()));
       long start = System.nanoTime();
       sql.run(
