@@ -17,6 +17,8 @@ A plan told the size of the whole table ([Z3560](bugs/Z3560-plan-tells-a-tables-
 The plan that runs still depends on the table's size, and so do a query's time and the order of unsorted rows.
 
 ## Missing answers
+Superseded by [calls and errors behind a barrier](behind-a-barrier.md).
+
 Failing every aggregate, window and LIMIT over an answer is safe, but takes the `null` policy from most reports. `MissingAnswers` draws the line like this:
 
 - Rows that have each passed the same test may be listed, picked from and limited. A missing answer lets a later row move up, but no answer withheld that row.

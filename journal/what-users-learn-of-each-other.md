@@ -8,7 +8,9 @@ A review listed three things that the manual admitted and the code left alone. E
 | Comparisons reach the scans behind a view's barrier | A side channel. No hidden row, count or error comes out, but time and progress show whether a file was skipped, so repeated queries can find a file's least and greatest value of a column that the view shows. PostgreSQL's barriers admit timing too | Stated as a limit, with a materialized view as the remedy |
 | Users of a model share its stored answers | It tells one bit, that somebody asked, to a user who already has the exact text and question and may put them to that model. It does not tell who | Stated as a limit |
 
-## Why the last two stay
+## Why the last two stayed
+
+Superseded by [whose answers](whose-answers.md) and [calls and errors behind a barrier](behind-a-barrier.md).
 
 Hiding `progress` behind a barrier would close nothing, since the time tells the same. Only reading every file would, and then `WHERE id = 3` on a view reads 2 billion rows: see [the barrier's options](view-barriers.md).
 

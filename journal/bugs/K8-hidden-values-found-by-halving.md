@@ -1,7 +1,7 @@
 # K8. A view's reader can find hidden values by halving (also A10)
 Status: fixed
 Found by: independent testers (models), on what the manual admits and on access
-Test: `ViewBarrierTest.theCallsOfAViewDoNotConfirmAGuessAboutAHiddenRow`, `ViewBarrierTest.noEstimateTellsOfAHiddenRow`
+Test: `HiddenRowsTest.noCallTellsOfHiddenRowsOrColumns`, `ViewBarrierTest.noEstimateTellsOfAHiddenRow`
 
 A reader compared a column with a guess, and read from a figure whether a hidden row matched.
 
@@ -14,3 +14,5 @@ Sealing just the join's other side was tried first, and failed the test: the rea
 
 **Cost.** For a reader who may not read its tables, `WHERE id = 7` on such a view asks about all its rows, where it made one call. Stored answers make later readings free,
 and a materialized view avoids it. Views that only show answers, and readers of the tables, pay as before. Time and progress can still show that a comparison skipped a file, as in PostgreSQL.
+
+Since [Z3562](Z3562-calls-count-hidden-rows.md) was fixed, a view that decides by an answer what to show is refused to such a reader.

@@ -1,7 +1,7 @@
 # Z3562. The calls of a view that hides rows by an answer count those rows
-Status: open
+Status: fixed
 Found by: a developer (a model), with a generated test of hidden rows
-Test: `HiddenRowsTest.noCountOfCallsTellsHowManyRowsAreHidden`, `HiddenRowsTest.noFailureOrBudgetTellsOfHiddenRows`
+Test: `HiddenRowsTest.noCallTellsOfHiddenRowsOrColumns`, `ViewBarrierTest.aViewThatHidesRowsByAnswersServesItsOwnerAndIsLentOnceMaterialized`
 
 The reader pays for such a view's calls. So `EXPLAIN ANALYZE` showed 39,166 cache hits for a view of 12 rows. Tokens, budgets and the count of failed rows tell as much.
 
@@ -12,4 +12,4 @@ The reader pays for such a view's calls. So `EXPLAIN ANALYZE` showed 39,166 cach
 
 So the change took true figures from every reader of a view, and kept nothing from one who asks.
 
-A fix would bill these calls to the view's owner. Any reader could then spend the owner's money, and no budget of the reader's could bound that without giving the count away. Refusing such views would take away every view that withholds rows by `ai_filter`.
+**The fix** refuses such a view to that reader, who gets a materialized view instead: see [calls and errors behind a barrier](../behind-a-barrier.md).

@@ -136,7 +136,7 @@ export function workTable(kind, result, act, showMore) {
   const columns = [
     ...ofJobs(label("Name", "name")),
     label("User", "user_name"),
-    ["State", (row) => element("span", {}, state(row), lateness(row), isLive(row) ? progress(row) : "")],
+    ["State", (row) => element("span", {}, state(row), lateness(row), isLive(row) && row.progress !== null ? progress(row) : "")],
     ["SQL", (row) => row.sql, "sql"],
     ["Started", (row) => moment(row.started)],
     ["Ended", (row) => moment(row.ended)],

@@ -189,7 +189,7 @@ final class Quillfield implements BinderCatalog, Planner.Environment {
   public void checkPrivilege(Relation relation, AccessStatement.Privilege privilege) {}
 
   @Override
-  public boolean isOpenToUser(Relation.Table table) {
+  public boolean isOpenToUser(Relation relation) {
     return true;
   }
 

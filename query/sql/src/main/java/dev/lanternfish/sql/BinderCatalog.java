@@ -4,6 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.syntax.QualifiedName;
@@ -37,8 +38,14 @@ public interface BinderCatalog {
     checkPrivilege(table, Privilege.SELECT);
   }
 
-  /** Whether the statement's own user, and not a view's owner, may read all rows of a table. */
-  boolean isOpenToUser(Relation.Table table);
+  /** Whether the statement's own user, and not a view's owner, may read all rows of a relation. */
+  boolean isOpenToUser(Relation relation);
+
+  /**
+   * Is told of each view that reads something which is not open to the user. Fails with 42501 if
+   * its model calls would tell them what it hides.
+   */
+  default void checkHidingView(Relation.View view, Query rows) {}
 
   /** As {@link #isOpenToUser}, for the files of {@code read_parquet} and its kind. */
   default boolean areFilesOpenToUser() {

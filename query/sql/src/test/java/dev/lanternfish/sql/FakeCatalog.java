@@ -85,7 +85,7 @@ public final class FakeCatalog implements BinderCatalog {
   }
 
   @Override
-  public boolean isOpenToUser(Relation.Table table) {
+  public boolean isOpenToUser(Relation relation) {
     return true;
   }
 

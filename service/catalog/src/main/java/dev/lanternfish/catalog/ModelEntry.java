@@ -1,6 +1,5 @@
 package dev.lanternfish.catalog;
 
-import java.util.Optional;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -11,6 +10,7 @@ import dev.lanternfish.core.model.Pool;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**

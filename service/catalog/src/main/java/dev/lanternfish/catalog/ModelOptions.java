@@ -96,7 +96,8 @@ final class ModelOptions {
             given
                 .optional("reuse_answers", Quantities::flag)
                 .orElse(temperature == null || temperature == 0),
-            sharing(given.optional(ModelEntry.SHARE_ANSWERS, value -> value).orElse("user"), catalog),
+            sharing(
+                given.optional(ModelEntry.SHARE_ANSWERS, value -> value).orElse("user"), catalog),
             given
                 .optional("cache_ttl", value -> Quantities.duration(value, ChronoUnit.SECONDS))
                 .orElse(DEFAULT_CACHE_TTL),

@@ -1,12 +1,12 @@
 package dev.lanternfish.catalog;
 
-import dev.lanternfish.core.model.Model;
-import java.util.stream.Collectors;
 import dev.lanternfish.catalog.settings.Settings;
+import dev.lanternfish.core.model.Model;
 import dev.lanternfish.pgwire.ScramVerifier;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**

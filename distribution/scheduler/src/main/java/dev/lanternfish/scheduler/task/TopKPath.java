@@ -49,7 +49,7 @@ final class TopKPath {
       Transform step =
           switch (node) {
             case Project project -> new Transform(project.input(), null, project.expressions());
-            case Filter filter -> Transform.of(filter);
+            case Filter filter when !filter.isBarrier() -> Transform.of(filter);
             default -> null;
           };
       if (step == null

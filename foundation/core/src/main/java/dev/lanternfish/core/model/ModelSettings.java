@@ -1,7 +1,7 @@
 package dev.lanternfish.core.model;
 
-import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 

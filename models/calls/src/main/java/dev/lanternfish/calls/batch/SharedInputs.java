@@ -1,15 +1,14 @@
 package dev.lanternfish.calls.batch;
 
-import dev.lanternfish.calls.answers.AnswerScope;
-import dev.lanternfish.core.statement.StatementContext;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
-import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.answers.AnswerScope;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Deferral;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.store.ObjectStore;
 import java.time.Duration;
@@ -44,7 +43,9 @@ public record SharedInputs(
   /** Blocks. A view's inputs are compared by their keys on the model's common namespace. */
   public Remainder remove(ObjectStore store) {
     var listed = new SeenKeys();
-    files.forEach(file -> commonKeys(new Ordered(file, modelOf(file), statement), store).forEach(listed::add));
+    files.forEach(
+        file ->
+            commonKeys(new Ordered(file, modelOf(file), statement), store).forEach(listed::add));
     var shared = new SeenKeys();
     Set<String> borrowed = new HashSet<>();
     for (Ordered other : others) {
@@ -79,7 +80,8 @@ public record SharedInputs(
   private static List<CallKey> commonKeys(Ordered batch, ObjectStore store) {
     try {
       return Lists.transform(
-          BatchKeys.read(store, batch.file()), key -> AnswerScope.sharedKey(batch.model(), batch.statement(), key));
+          BatchKeys.read(store, batch.file()),
+          key -> AnswerScope.sharedKey(batch.model(), batch.statement(), key));
     } catch (SqlException e) {
       if (!BatchLines.isLost(e)) {
         throw e;

@@ -1,9 +1,9 @@
 package dev.lanternfish.calls.flight;
 
-import dev.lanternfish.calls.answers.AnswerScope;
 import static dev.lanternfish.core.model.AnswerLifetime.GRACE_MILLIS;
 
 import dev.lanternfish.calls.answers.AnswerPage;
+import dev.lanternfish.calls.answers.AnswerScope;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Lookup;
 import dev.lanternfish.calls.answers.Stored;

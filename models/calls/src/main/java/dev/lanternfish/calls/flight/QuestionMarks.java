@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.flight;
 
-import com.google.common.primitives.Bytes;
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Bytes;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.AnswerIdentity;

@@ -1,10 +1,10 @@
 package dev.lanternfish.calls.flight;
 
-import dev.lanternfish.calls.answers.AnswerScope;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.lanternfish.calls.answers.AnswerScope;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.outcomes.OutcomeTable;

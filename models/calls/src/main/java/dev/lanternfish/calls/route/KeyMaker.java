@@ -1,15 +1,14 @@
 package dev.lanternfish.calls.route;
 
-import dev.lanternfish.calls.answers.AnswerScope;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.primitives.Longs;
+import dev.lanternfish.calls.answers.AnswerScope;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.CallSite;
-import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import io.airlift.slice.Slice;

@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.simulation;
 
-import dev.lanternfish.core.model.Deferral;
-import java.util.Set;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +11,7 @@ import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.Deferral;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelFunction;
@@ -30,6 +29,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -137,7 +137,17 @@ final class Run {
   Run start() {
     var settings =
         new ModelSettings(
-            ModelSettings.ErrorPolicy.NULL, cache, hedging, 16, budget, resumes, false, 0, answersOf, roles, Deferral.NONE);
+            ModelSettings.ErrorPolicy.NULL,
+            cache,
+            hedging,
+            16,
+            budget,
+            resumes,
+            false,
+            0,
+            answersOf,
+            roles,
+            Deferral.NONE);
     var now = Instant.ofEpochMilli((long) (1000 * world.time.seconds()) + clockSkewMillis);
     context =
         new StatementContext(

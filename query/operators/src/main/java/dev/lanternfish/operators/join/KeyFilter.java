@@ -82,7 +82,7 @@ final class KeyFilter implements ScanFilter {
   private static Optional<Expr.ColumnRef> scanned(PlanNode node, int column) {
     return switch (node) {
       case Scan scan -> Optional.of(new Expr.ColumnRef(column, scan.types().get(column)));
-      case Filter filter -> scanned(filter.input(), column);
+      case Filter filter when !filter.isBarrier() -> scanned(filter.input(), column);
       case Project project
           when unlabelled(project.expressions().get(column)) instanceof Expr.ColumnRef below ->
           scanned(project.input(), below.index());

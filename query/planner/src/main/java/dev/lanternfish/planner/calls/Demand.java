@@ -147,7 +147,7 @@ public record Demand(
       case Rel.Window window -> throughWindow(window, estimator);
       case Rel.FirstPassing first -> throughFirstPassing(first, estimator);
       case Rel.Expand _ -> blocked(Obstacle.GROUPING_SETS);
-      case Rel.Limit limit -> blocked(limit.keepsAll() ? Obstacle.HIDDEN_ROWS : Obstacle.OFFSET);
+      case Rel.Limit _ -> blocked(Obstacle.OFFSET);
       case Rel.Cutoff _, Rel.OfTrials _ -> new Step(unpaced(), 0);
       case Rel.SetOperation _ -> blocked(Obstacle.UNION);
       case Rel.Recursive _ -> blocked(Obstacle.RECURSION);

@@ -10,7 +10,6 @@ public enum Obstacle {
   SORTED_BY_OTHER_SIDE(false, "%s starts with the other side of a join"),
   HELD_SIDE(false, "a join needs all of this side before its first row"),
   LARGE_SIDE(false, "a join's other side is too large to hold in one place"),
-  HIDDEN_ROWS(false, "a view hides rows by their answers"),
   OFFSET(false, "an OFFSET in another order lies between"),
   UNION(false, "the branches of a union run side by side"),
   RECURSION(false, "a recursion runs each round whole"),

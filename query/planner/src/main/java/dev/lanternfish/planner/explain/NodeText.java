@@ -61,6 +61,7 @@ record NodeText(Annotations annotations, ZoneId zone) {
       case Scan scan ->
           List.of("Scan " + scan.source().name() + " (" + String.join(", ", out) + ")");
       case ValueRows _ -> List.of("Values (" + String.join(", ", out) + ")");
+      case Filter filter when filter.isBarrier() -> List.of("Barrier");
       case Filter filter -> List.of("Filter " + in.of(filter.condition()));
       case Project project ->
           List.of(

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.plan.Cutoff;
+import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Fragment.Placement;
 import dev.lanternfish.plan.Generate;
@@ -135,7 +136,10 @@ public final class PhysicalPlanner {
           case Rel.Rows rows -> values(rows);
           case Rel.Filter filter when filter.input() instanceof Rel.Scan scan ->
               flows.filter(scan(scan, filter.condition()), filter.condition());
-          case Rel.Limit limit when limit.keepsAll() -> plan(limit.input(), below, readInPart);
+          case Rel.Limit limit when limit.keepsAll() -> {
+            Flow view = plan(limit.input(), below, readInPart);
+            yield flows.then(view, Filter.barrier(view.node()), view.columns());
+          }
           case Rel.Limit limit
               when limit.input() instanceof Rel.Sort sort
                   && sort.presorted() == 0

@@ -104,14 +104,6 @@ public final class PushDownFilters {
               conjunct ->
                   window.partitionBy().containsAll(Terms.variables(conjunct))
                       && Equality.isSameForEquals(conjunct));
-      case Rel.Limit seal when seal.keepsAll() -> {
-        Set<Variable> open = SealViews.openColumns(seal.input());
-        yield through(
-            seal,
-            conjuncts,
-            List.of(),
-            conjunct -> !open.isEmpty() && open.containsAll(Terms.variables(conjunct)));
-      }
       case Rel.Sort ties when ties.presorted() > 0 ->
           through(ties, conjuncts, List.of(), _ -> false);
       case Rel.Limit _, Rel.FirstPassing _, Rel.OfTrials _ ->

@@ -2,12 +2,13 @@ package dev.lanternfish.planner.rewrite;
 
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.ColumnLineage;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
@@ -16,16 +17,16 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Keeps a reader's comparisons, sort keys and join keys out of a view that hides rows by a model's
- * answers. Below those calls they would decide which hidden rows are asked about, and the count of
- * calls would tell the reader their values. No rule moves them below a LIMIT, except for tests of
- * {@link #openColumns}. Likewise for hidden rows that are fetched from another database, since one
- * that cannot be read fails the scan.
+ * Keeps a reader's comparisons, sort keys and join keys out of a view in which a hidden row may
+ * raise an error: one that is fetched from another database and cannot be read, or one that fails a
+ * cast, a division or a look-up. A comparison that skipped the row would also spare the error, and
+ * so tell the reader its values. No rule moves them below a LIMIT, and this one becomes a {@link
+ * dev.lanternfish.plan.Filter#barrier}.
  *
  * <pre>
- * Barrier              Barrier
- *   Filter ai(body)      Limit ALL
- *                          Filter ai(body)
+ * Barrier                   Barrier
+ *   Filter code::int > 0      Limit ALL
+ *                               Filter code::int > 0
  * </pre>
  */
 public final class SealViews {
@@ -37,41 +38,23 @@ public final class SealViews {
         node ->
             node instanceof Rel.Barrier view
                     && view.secret()
-                    && (hidesByAnswers(view.input()) || hidesFetchedRows(view.input()))
+                    && (mayFailOnHiddenRows(view.input()) || hidesFetchedRows(view.input()))
                 ? Rels.withInput(view, new Rel.Limit(view.input(), 0, Limit.ALL))
                 : node);
   }
 
-  /**
-   * The columns of a sealed view that it shows for every row that it asks about, as those of a left
-   * join's left side. A test of these tells nothing new.
-   */
-  static Set<Variable> openColumns(Rel rows) {
-    if (hidesFetchedRows(rows)) {
-      return Set.of();
-    }
-    if (SharedQueries.relations(rows).stream().noneMatch(Rels::hasCalls)) {
-      return Rels.variables(rows);
-    }
-    return switch (rows) {
-      case Rel.Compute compute -> openColumns(compute.input());
-      case Rel.Sort sort -> openColumns(sort.input());
-      case Rel.Join join when join.kind().keepsEveryLeftRow() && join.kind() != JoinKind.FULL ->
-          openColumns(join.left());
-      case Rel.Filter filter when !Terms.hasCalls(filter.condition()) -> {
-        Set<Variable> open = openColumns(filter.input());
-        yield open.containsAll(Terms.variables(filter.condition())) ? open : Set.of();
-      }
-      default -> Set.of();
-    };
-  }
-
-  private static boolean hidesByAnswers(Rel view) {
-    return SharedQueries.relations(view).stream()
-        .flatMap(rows -> Rels.nodes(PruneUnused.apply(rows, List.of())).stream())
+  /** A term that reads only constants and the catalogs fails whichever rows are hidden. */
+  private static boolean mayFailOnHiddenRows(Rel view) {
+    var lineage = new ColumnLineage(new Query(view, List.of()));
+    return SharedQueries.nodes(view).stream()
         .filter(node -> node instanceof Rel.Filter || node instanceof Rel.Join)
-        .flatMap(node -> SharedQueries.relations(node).stream())
-        .anyMatch(Rels::hasCalls);
+        .flatMap(node -> SharedQueries.nodes(node).stream())
+        .flatMap(node -> Rels.terms(node).stream())
+        .flatMap(term -> Logic.conjuncts(term).stream())
+        .filter(Terms::needsItsGuard)
+        .flatMap(term -> Terms.variables(term).stream())
+        .flatMap(variable -> lineage.of(variable).stream())
+        .anyMatch(column -> !(column.source() instanceof ScanSource.Coordinator));
   }
 
   private static boolean hidesFetchedRows(Rel view) {

@@ -37,7 +37,7 @@ final class Findings {
   private int deepest;
   private long terms;
   private int sources;
-  private int hiddenSources;
+  private boolean hasHiddenSource;
   private int groupingsWithSets;
   private boolean readsEnums;
 
@@ -92,9 +92,9 @@ final class Findings {
     StatementLimits.check(++sources, StatementLimits.MAX_RELATIONS, "tables and subqueries");
   }
 
-  /** Notes that a view reads a table or files that the user may not be able to. */
+  /** Notes that a view reads a relation or files that the user may not be able to. */
   void noteHiddenSource() {
-    hiddenSources++;
+    hasHiddenSource = true;
   }
 
   void noteEnumsOf(Rel.Scan scan) {
@@ -106,8 +106,11 @@ final class Findings {
     return readsEnums && EnumValues.mayBeIn(term);
   }
 
-  int hiddenSources() {
-    return hiddenSources;
+  /** Returns whether a hidden source was noted, as the binder enters or leaves a view. */
+  boolean swapHiddenSource(boolean noted) {
+    boolean before = hasHiddenSource;
+    hasHiddenSource = noted;
+    return before;
   }
 
   /** The call with the number that it shares with those that are equal to it. */

@@ -3,6 +3,7 @@ package dev.lanternfish.engine.activity;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.joining;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Streams;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallStats;
@@ -26,6 +27,8 @@ import org.jspecify.annotations.Nullable;
  * @param timeSpent a job's seconds, by what held it back
  * @param group its resource group, or null if it has planned no query
  * @param placed whether it has been given a place in that group, in this run or an earlier one
+ * @param hidesRows whether a view hides rows from its user. The fraction counts those too, so it is
+ *     only for the engine, and users get {@link #shownFraction}.
  */
 public record Progress(
     double fraction,
@@ -37,9 +40,13 @@ public record Progress(
     @Nullable String waitingFor,
     Map<String, Double> timeSpent,
     @Nullable String group,
-    boolean placed) {
+    boolean placed,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hidesRows) {
   /** How the reason begins while a job waits for its batches, which have no pace. */
   public static final String BATCHES = "batches";
+
+  /** How it begins while the store fails or is silent. */
+  public static final String STORE = "the store";
 
   private static final double LEAST_TELLING_FRACTION = 0.01;
 
@@ -68,6 +75,7 @@ public record Progress(
         waitingFor,
         Map.of(),
         null,
+        false,
         false);
   }
 
@@ -82,7 +90,8 @@ public record Progress(
         waitingFor,
         seconds,
         group,
-        placed);
+        placed,
+        hidesRows);
   }
 
   public Progress withWaitingFor(String reason) {
@@ -96,7 +105,8 @@ public record Progress(
         reason,
         timeSpent,
         group,
-        placed);
+        placed,
+        hidesRows);
   }
 
   public Progress withFraction(double done) {
@@ -110,7 +120,8 @@ public record Progress(
         waitingFor,
         timeSpent,
         group,
-        placed);
+        placed,
+        hidesRows);
   }
 
   /** With other totals, and the same news of its packs. */
@@ -126,7 +137,8 @@ public record Progress(
         waitingFor,
         timeSpent,
         group,
-        placed);
+        placed,
+        hidesRows);
   }
 
   /** With the same figures, for a job that has yet to ask for a place in a resource group. */
@@ -141,6 +153,7 @@ public record Progress(
         null,
         timeSpent,
         null,
+        false,
         false);
   }
 
@@ -155,7 +168,17 @@ public record Progress(
 
   public Progress completed(long rows) {
     return new Progress(
-        1, rows, estimatedCalls, calls, failedRows, activeSeconds, null, timeSpent, group, placed);
+        1,
+        rows,
+        estimatedCalls,
+        calls,
+        failedRows,
+        activeSeconds,
+        null,
+        timeSpent,
+        group,
+        placed,
+        hidesRows);
   }
 
   /**
@@ -173,13 +196,24 @@ public record Progress(
         waitingFor,
         Map.of(),
         group,
-        placed || earlier.placed);
+        placed || earlier.placed,
+        hidesRows || earlier.hidesRows);
+  }
+
+  /** Null if it would tell of hidden rows. */
+  public @Nullable Double shownFraction() {
+    return hidesRows && fraction < 1 ? null : fraction;
+  }
+
+  /** Why it is not advancing. The store's own words may name a file of hidden rows. */
+  public @Nullable String shownWaitingFor() {
+    return hidesRows && waitingFor != null && waitingFor.startsWith(STORE) ? STORE : waitingFor;
   }
 
   /** At the pace so far, once there is one. */
   public @Nullable Double secondsLeft() {
     boolean awaitsBatches = waitingFor != null && waitingFor.startsWith(BATCHES);
-    return fraction < LEAST_TELLING_FRACTION || awaitsBatches
+    return fraction < LEAST_TELLING_FRACTION || awaitsBatches || hidesRows
         ? null
         : activeSeconds * (1 - fraction) / fraction;
   }
@@ -239,8 +273,8 @@ public record Progress(
     return Notice.of(
         String.format(
             Locale.ROOT,
-            "progress: %.0f%%, %,d rows, %,d model calls, cost %.4f",
-            fraction * 100,
+            "progress: %s%,d rows, %,d model calls, cost %.4f",
+            hidesRows ? "" : Math.round(fraction * 100) + "%, ",
             rowsDone,
             calls.calls(),
             calls.cost()));

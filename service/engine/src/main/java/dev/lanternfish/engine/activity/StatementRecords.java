@@ -37,7 +37,7 @@ final class StatementRecords {
         .with(Field.ENDED_AT, query.ended())
         .with(Field.ROWS, query.rows())
         .with(Field.ROWS_DONE, progress.rowsDone())
-        .with(Field.PROGRESS, progress.fraction())
+        .with(Field.PROGRESS, progress.shownFraction())
         .with(Field.ESTIMATED_CALLS, progress.estimatedCalls())
         .with(Field.CALLS, used.calls())
         .with(Field.RETRIES, used.retries())

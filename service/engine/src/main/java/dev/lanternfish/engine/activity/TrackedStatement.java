@@ -91,6 +91,7 @@ public final class TrackedStatement {
   private volatile Function<CallSite, CallStats> batchedAt = _ -> CallStats.ZERO;
   private volatile long rows;
   private volatile boolean acted;
+  private volatile boolean hidesRows;
   private volatile CompletableFuture<Boolean> recordKept = CompletableFuture.completedFuture(true);
   private volatile @Nullable StartRecord recordStart;
   private volatile @Nullable CompletableFuture<?> startRecord;
@@ -218,6 +219,15 @@ public final class TrackedStatement {
   /** Notes that it does something which needs no commit, such as writing a file. */
   public void noteAction() {
     acted = true;
+  }
+
+  /** Notes that it reads a view whose tables its user may not read. */
+  public void hideRows() {
+    hidesRows = true;
+  }
+
+  public boolean hidesRows() {
+    return hidesRows;
   }
 
   boolean hasActed() {
@@ -483,7 +493,17 @@ public final class TrackedStatement {
     waiting = heldFor instanceof String reason ? reason : waiting;
     String group = workload instanceof Workload known ? known.group() : null;
     return new Progress(
-        fraction, rowsDone, estimatedCalls, calls, failedRows, 0, waiting, Map.of(), group, placed);
+        fraction,
+        rowsDone,
+        estimatedCalls,
+        calls,
+        failedRows,
+        0,
+        waiting,
+        Map.of(),
+        group,
+        placed,
+        hidesRows);
   }
 
   /** What each call site has used, leaving out the earlier runs of a job. */
@@ -567,7 +587,7 @@ public final class TrackedStatement {
         ended,
         rows,
         own.withSpending(own.calls().plus(batched.get())),
-        stats == null ? 0 : stats.bufferedBytes(),
+        stats == null || hidesRows ? 0 : stats.bufferedBytes(),
         sites(),
         failure,
         withPlan ? cut(String.join("\n", analyzedPlan())) : null);

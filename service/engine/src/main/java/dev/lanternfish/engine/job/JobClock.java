@@ -17,7 +17,7 @@ final class JobClock {
     REPLIES(null),
     SQL(Standstill.WAIT),
     GATEWAY(null),
-    STORE("the store"),
+    STORE(Progress.STORE),
     WORKERS("a worker"),
     SLOW_OWNER(Holdup.SLOW_OWNER),
     STORED_ANSWERS(Holdup.STORED_ANSWERS),

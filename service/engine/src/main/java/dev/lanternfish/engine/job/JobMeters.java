@@ -77,7 +77,10 @@ public final class JobMeters {
       run.gateways().forEach(name -> gateways.merge(Tags.of("gateway", name), 1, Integer::sum));
     }
     marks = latest;
-    progress.set(Maps.transformValues(latest, mark -> mark.progress().fraction()));
+    progress.set(
+        Maps.transformValues(
+            Maps.filterValues(latest, mark -> !mark.progress().hidesRows()),
+            mark -> mark.progress().fraction()));
     stalled.set(Maps.transformValues(latest, mark -> (now - mark.sinceNanos()) / 1e9));
     byGateway.set(gateways);
   }

@@ -203,7 +203,7 @@ final class JobRun {
         .with(Field.ERROR, "the run's coordinator was lost; these are its last saved figures")
         .with(Field.ROWS, 0L)
         .with(Field.ROWS_DONE, now.rowsDone())
-        .with(Field.PROGRESS, now.fraction());
+        .with(Field.PROGRESS, now.shownFraction());
   }
 
   private void run(BooleanSupplier fresh) {

@@ -45,7 +45,8 @@ final class RivalBatches {
         .map(
             batch -> {
               BatchOrder order = batch.order(catalog);
-              return new SharedInputs.Ordered(batch.file(), order.model(batch.file()), order.statement());
+              return new SharedInputs.Ordered(
+                  batch.file(), order.model(batch.file()), order.statement());
             })
         .filter(each -> models.stream().anyMatch(own -> own.name().equals(each.model().name())));
   }

@@ -121,7 +121,8 @@ final class RoundSurveys {
   /** Takes out the inputs of other jobs' batches, unless no worker can. */
   SharedInputs.Remainder without(
       List<SharedInputs.Ordered> others, Round round, List<BatchFile> files) {
-    var removal = new SharedInputs(scope.context(), newSurvey(round, 0), round.models(), files, others);
+    var removal =
+        new SharedInputs(scope.context(), newSurvey(round, 0), round.models(), files, others);
     return onAnyWorker(SharedInputs.REMOVE, removal)
         .orElseGet(() -> new SharedInputs.Remainder(files, Set.of()));
   }

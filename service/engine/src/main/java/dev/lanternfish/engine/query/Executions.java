@@ -26,6 +26,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,14 +114,16 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
                 ? scope.tracked().idleTime().awaiting(input)
                 : Iterators.singletonIterator(builtIn.get(source.name()));
     Execution execution =
-        scope
-            .services()
-            .runner()
-            .start(
-                plan.plan(),
-                scope.context(looksUp ? ModelSettings.Cache.ONLY : cache(), deferral),
-                rows,
-                purpose.isAside() ? new Aside(scope.submitter()) : scope.submitter());
+        reading(
+            () ->
+                scope
+                    .services()
+                    .runner()
+                    .start(
+                        plan.plan(),
+                        scope.context(looksUp ? ModelSettings.Cache.ONLY : cache(), deferral),
+                        rows,
+                        purpose.isAside() ? new Aside(scope.submitter()) : scope.submitter()));
     if (learnsOrder && !purpose.isAside()) {
       execution.searchOrder().allowLearning();
     }
@@ -133,7 +136,7 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
       public @Nullable Page next() {
         Page page;
         try {
-          page = execution.nextPage();
+          page = reading(execution::nextPage);
         } finally {
           // An error, too, can quote a row.
           scope.tracked().awaitStartRecord();
@@ -162,24 +165,34 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
 
   private boolean survey(PlannedQuery whole, DistributedPlan part, Deferral deferral) {
     Execution execution =
-        scope
-            .services()
-            .runner()
-            .start(
-                part,
-                scope.context(cache(), deferral),
-                _ -> Collections.emptyIterator(),
-                scope.caller()::isFresh);
+        reading(
+            () ->
+                scope
+                    .services()
+                    .runner()
+                    .start(
+                        part,
+                        scope.context(cache(), deferral),
+                        _ -> Collections.emptyIterator(),
+                        scope.caller()::isFresh));
     scope.tracked().attach(whole, execution, Purpose.SURVEY);
     try {
       boolean hasRows = false;
-      for (Page page = execution.nextPage(); page != null; page = execution.nextPage()) {
+      for (Page page = reading(execution::nextPage);
+          page != null;
+          page = reading(execution::nextPage)) {
         hasRows |= page.getPositionCount() > 0;
       }
       return hasRows;
     } finally {
       scope.tracked().detach();
     }
+  }
+
+  private <T extends @Nullable Object> T reading(Supplier<T> step) {
+    return scope.tracked().hidesRows()
+        ? HiddenRows.withoutMessages(scope.tracked(), step)
+        : step.get();
   }
 
   private ModelSettings.Cache cache() {

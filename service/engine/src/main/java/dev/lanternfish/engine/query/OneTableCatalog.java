@@ -22,7 +22,7 @@ public record OneTableCatalog(BinderCatalog outer, Relation.Table only) implemen
   public void checkPrivilege(Relation relation, Privilege privilege) {}
 
   @Override
-  public boolean isOpenToUser(Relation.Table table) {
+  public boolean isOpenToUser(Relation relation) {
     return false;
   }
 

@@ -15,6 +15,8 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.planner.rewrite.ViewCalls;
 import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.CatalogFunction;
 import dev.lanternfish.sql.Relation;
@@ -35,6 +37,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -307,10 +310,21 @@ public final class StatementCatalog implements BinderCatalog {
   }
 
   @Override
-  public boolean isOpenToUser(Relation.Table table) {
-    QualifiedName name = table.name();
+  public boolean isOpenToUser(Relation relation) {
+    QualifiedName name = relation.name();
     return scope.system().table(name).isPresent()
         || scope.holder().mayRead(scope.caller().definitions(), handedOn(entry(name)));
+  }
+
+  @Override
+  public void checkHidingView(Relation.View view, Query rows) {
+    if (scope.system().table(view.name()).isPresent()) {
+      return;
+    }
+    scope.tracked().hideRows();
+    if (!ViewCalls.seeOnlyWhatIsShown(rows, this::isLocationOpenToUser)) {
+      throw HiddenRows.refusalOf(view.name());
+    }
   }
 
   @Override
@@ -454,6 +468,11 @@ public final class StatementCatalog implements BinderCatalog {
     scope.require(usage);
     scope.require(scope.forCurrentUser(usage));
     scope.requireWhileRunning(new RequiredPrivilege.ModelExists(entry.name()));
+    entry
+        .sharingRole()
+        .filter(scope.caller().principal().roles()::contains)
+        .map(role -> new RequiredPrivilege.Membership(role, "use the stored answers of " + role))
+        .ifPresent(scope::requireWhileRunning);
     Model model = entry.resolve(definitions);
 
     effects.gateways.addAll(model.pool().gatewayNames());
@@ -518,8 +537,10 @@ public final class StatementCatalog implements BinderCatalog {
             its -> its.dependencies().stream().filter(on -> on.target().equals(name)).findFirst());
     Optional<Interpretation> kept = seen.map(Dependency::interpretation);
     requireFiles();
+    Supplier<ScanSource> list =
+        () -> new FileSources(scope).all(format, path, options, kept.orElse(Interpretation.PLAIN));
     ScanSource source =
-        new FileSources(scope).all(format, path, options, kept.orElse(Interpretation.PLAIN));
+        areFilesOpenToUser() ? list.get() : HiddenRows.withoutMessages(scope.tracked(), list);
     if (kept.isPresent()) {
       kept.get().requireSameRowsIn(source);
     }

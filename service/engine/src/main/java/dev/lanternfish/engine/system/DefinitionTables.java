@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.system;
 
-import java.util.Locale;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.Keyspace;
@@ -18,6 +17,7 @@ import dev.lanternfish.engine.query.StatementScope;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,7 +88,12 @@ final class DefinitionTables {
         .text("fallback_gateway", row -> row.entry().options().get("fallback_gateway"))
         .number("cached_input_price", row -> row.model().prices().cachedInput())
         .bool("reuse_answers", row -> row.model().reuseAnswers())
-        .text("share_answers", row -> row.entry().sharingRole().orElse(row.model().sharing().name().toLowerCase(Locale.ROOT)))
+        .text(
+            "share_answers",
+            row ->
+                row.entry()
+                    .sharingRole()
+                    .orElse(row.model().sharing().name().toLowerCase(Locale.ROOT)))
         .number("cache_write_price", row -> row.model().prices().cacheWrite());
   }
 

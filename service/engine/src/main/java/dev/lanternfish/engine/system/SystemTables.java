@@ -131,7 +131,7 @@ final class SystemTables {
         .text("coordinator", job -> job.entry().holder().name())
         .instant("submitted_at", job -> job.entry().submitted())
         .instant("ended_at", job -> job.entry().ended())
-        .text("waiting_for", job -> job.running().map(Progress::waitingFor).orElse(null))
+        .text("waiting_for", job -> job.running().map(Progress::shownWaitingFor).orElse(null))
         .number("active_seconds", job -> job.entry().progress().activeSeconds())
         .number("seconds_left", job -> job.running().map(Progress::secondsLeft).orElse(null))
         .text("resource_group", job -> job.entry().progress().group())
@@ -184,7 +184,7 @@ final class SystemTables {
       Function<T, @Nullable Failure> failure) {
     return table
         .bigint("rows_done", item -> progress.apply(item).rowsDone())
-        .number("progress", item -> progress.apply(item).fraction())
+        .number("progress", item -> progress.apply(item).shownFraction())
         .bigint("estimated_calls", item -> progress.apply(item).estimatedCalls())
         .calls(item -> progress.apply(item).calls())
         .bigint("failed_rows", item -> progress.apply(item).failedRowCount())

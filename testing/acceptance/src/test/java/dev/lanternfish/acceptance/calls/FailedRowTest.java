@@ -18,11 +18,11 @@ class FailedRowTest {
           """
           CREATE TABLE t AS SELECT g AS id, CASE g WHEN 77 THEN 'sécret REFUSEDROW' ELSE 'fine ' || g END AS body
             FROM generate_series(1, 100) g;
-          CREATE VIEW digest AS SELECT id, ai_summarize(body) AS summary FROM t;
+          CREATE VIEW digest AS SELECT id, body, ai_summarize(body) AS summary FROM t;
           CREATE USER ana PASSWORD 'a long passphrase';
           GRANT SELECT ON digest TO ana;
           GRANT USAGE ON MODEL small TO ana""");
-      String row = "text begins \"sécret REFUSEDROW\", and the row holds (77)";
+      String row = "text begins \"sécret REFUSEDROW\", and the row holds (77, sécret REFUSEDROW)";
       admin.run("SUBMIT JOB night AS CREATE TABLE copy AS TABLE digest");
       assertThatThrownBy(() -> admin.run("WAIT FOR JOB night")).hasMessageContaining(row);
 

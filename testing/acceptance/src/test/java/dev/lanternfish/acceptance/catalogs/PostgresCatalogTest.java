@@ -922,8 +922,11 @@ class PostgresCatalogTest {
       GRANT SELECT ON eu_wages, eu_phones TO lendee""");
     try (Sql reader =
         new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "lendee", "secret"))) {
-      assertThatThrownBy(() -> reader.run("TABLE eu_phones"))
+      assertThatThrownBy(() -> admin.run("TABLE eu_phones"))
           .hasMessageContaining("22P02")
+          .hasMessageNotContaining("private");
+      assertThatThrownBy(() -> reader.run("TABLE eu_phones"))
+          .hasFieldOrPropertyWithValue("SQLState", "58030")
           .hasMessageNotContaining("private");
       for (int guess : List.of(49, 50)) {
         assertThatThrownBy(() -> reader.run("SELECT * FROM eu_wages WHERE pay > " + guess))

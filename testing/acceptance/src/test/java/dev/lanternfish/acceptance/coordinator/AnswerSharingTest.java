@@ -53,7 +53,9 @@ class AnswerSharingTest {
   }
 
   private static String declared(String model) throws Exception {
-    return admin.rows("SELECT share_answers FROM system.models WHERE name = '" + model + "'").toString();
+    return admin
+        .rows("SELECT share_answers FROM system.models WHERE name = '" + model + "'")
+        .toString();
   }
 
   @Test

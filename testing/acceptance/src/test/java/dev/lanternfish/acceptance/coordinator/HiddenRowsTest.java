@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -8,7 +9,6 @@ import com.google.common.collect.ImmutableListMultimap;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.DriverManager;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -25,8 +25,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Generated views, queries and settings, none of which may tell a reader what a view hides. */
 @Timeout(600)
@@ -35,7 +35,14 @@ class HiddenRowsTest {
 
   private static final String TIME = "Execution Time.*";
 
-  /** Each has the same rows but for those of region us. */
+  /** What the engine says of a statement afterwards. */
+  private static final String FIGURES =
+      """
+      SELECT rows, progress, estimated_calls, calls, shared_calls + cache_hits, proxy_answers,
+        input_tokens, output_tokens, cost, failed_rows, buffered_bytes, error
+      FROM system.queries WHERE sql = %s""";
+
+  /** Each has the same rows but for those of region us, and for the column {@code note}. */
   private static final List<String> WORLDS =
       List.of(
           "SELECT 0, 0, 0, '', 'us' WHERE false",
@@ -48,7 +55,7 @@ class HiddenRowsTest {
           "staff JOIN allowed USING (region)",
           "staff WHERE region IN (TABLE allowed)",
           "staff s WHERE NOT EXISTS (SELECT FROM allowed a WHERE a.region < s.region)",
-          "staff WHERE ai_summarize(region) = ai_summarize('eu')",
+          "staff WHERE 2 / (1 + (region = 'us')::int) = 2",
           "(SELECT *, rank() OVER (ORDER BY region) FROM staff) s WHERE rank = 1",
           "staff GROUP BY id, team, pay, name, region HAVING max(region) = 'eu'",
           "staff ORDER BY region, id LIMIT 12");
@@ -62,6 +69,31 @@ class HiddenRowsTest {
           "SELECT * FROM @ WHERE id < 5 UNION SELECT * FROM @ WHERE team = 1",
           "SELECT * FROM @ ORDER BY pay DESC, id LIMIT 7",
           "SELECT DISTINCT ON (team) * FROM @ ORDER BY team, id");
+
+  /** Outermost queries whose calls the reader could have written over the other columns. */
+  private static final List<String> OPEN_CALLS =
+      List.of(
+          "SELECT *, ai_summarize(name) FROM @",
+          "SELECT *, CASE WHEN ai_filter(name, 'Is it?') THEN '' ELSE name END AS kept FROM @",
+          "SELECT *, lower(name), ai_error(ai_summarize(lower(name))) FROM @ ORDER BY lower(name), id LIMIT 5",
+          "SELECT *, (SELECT ai_summarize(n) FROM unnest(ARRAY[name]) n) AS summary FROM @",
+          "SELECT *, summary_of(name) FROM @");
+
+  /** Their calls count hidden rows, or measure a hidden column. */
+  private static final List<String> TELLING_CALLS =
+      List.of(
+          "SELECT id FROM staff WHERE ai_summarize(region) = ai_summarize('eu')",
+          "SELECT id FROM staff WHERE region = 'eu' OR ai_summarize(id || '?') = 'no'",
+          "SELECT id, length(ai_summarize(note)) * 0 AS zero FROM staff WHERE region = 'eu'",
+          "SELECT id, CASE WHEN ai_filter(note, 'Is it?') THEN '' ELSE '' END FROM staff WHERE region = 'eu'",
+          "SELECT id, name, CASE WHEN note < 'note 1' THEN left(ai_summarize(name), 0) ELSE '' END FROM staff WHERE region = 'eu'",
+          "SELECT id, left(summary_of(note), 0) FROM staff WHERE region = 'eu'",
+          "SELECT id, (SELECT left(max(ai_summarize(s.note)), 0) FROM staff s WHERE s.id = t.id) FROM staff t WHERE region = 'eu'",
+          "SELECT id FROM staff WHERE region = 'eu' ORDER BY ai_summarize(note) LIMIT 12",
+          "SELECT team, left(ai_agg(note, 'Sum up'), 0) FROM staff WHERE region = 'eu' GROUP BY team",
+          "SELECT DISTINCT left(ai_summarize(region), 0) FROM staff",
+          "WITH s AS MATERIALIZED (SELECT id, region, ai_summarize(note) AS a FROM staff) SELECT id FROM s WHERE region = 'eu' AND a <> ''",
+          "SELECT id, left(summary, 0) FROM summaries WHERE region = 'eu'");
 
   private static final List<String> QUERIES =
       List.of(
@@ -121,6 +153,7 @@ class HiddenRowsTest {
 
   @AutoClose private static Sql admin;
   @AutoClose private static Sql ana;
+  private static int runs;
 
   @BeforeAll
   static void load() throws Exception {
@@ -130,14 +163,16 @@ class HiddenRowsTest {
         CREATE USER ana PASSWORD 'secret'; GRANT USAGE ON MODEL small TO ana;
         CREATE TABLE allowed AS SELECT 'eu' AS region;
         CREATE TABLE own AS SELECT n FROM generate_series(1, 300) n; GRANT SELECT ON own TO ana;
-        CREATE TABLE notes AS SELECT n AS id, n / 3 AS g, CASE n % 3 WHEN 0 THEN 'classified' ELSE 'fine' END AS body
-          FROM generate_series(0, 8) n""");
+        CREATE FUNCTION summary_of(t text) RETURNS text LANGUAGE sql STABLE RETURN ai_summarize(t)""");
     for (int world = 0; world < WORLDS.size(); world++) {
       admin.run(
           """
           CREATE SCHEMA world%1$d; CREATE TABLE world%1$d.staff AS
+          SELECT *, 'note %1$d' || repeat(' and more', 9 * %1$d) AS note FROM (
           SELECT n AS id, n %% 3 AS team, n * 1000 AS pay, 'person ' || n AS name, 'eu' AS region FROM generate_series(1, 12) n
-          UNION ALL %2$s"""
+          UNION ALL %2$s) s;
+          CREATE TABLE world%1$d.broken (id, pay, word) AS VALUES (1, 50, 'ana'), (2, 100 + 100 * %1$d, 'x' || chr(97 + %1$d));
+          CREATE VIEW world%1$d.summaries AS SELECT id, region, note, ai_summarize(note) AS summary FROM world%1$d.staff"""
               .formatted(world, WORLDS.get(world)));
     }
     ana = new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "ana", "secret"));
@@ -145,7 +180,7 @@ class HiddenRowsTest {
     ana.run(
         """
         SELECT ai_summarize(t), ai_filter(t, 'Is it?')
-        FROM (SELECT 'person ' || generate_series(1, 12) UNION ALL VALUES ('extra'), ('eu'), ('us')) s (t)""");
+        FROM (SELECT 'person ' || generate_series(1, 12) UNION ALL VALUES ('extra')) s (t)""");
   }
 
   static IntStream seeds() {
@@ -160,7 +195,31 @@ class HiddenRowsTest {
     for (int depth = random.nextInt(3); depth > 0; depth--) {
       view = pick(LAYERS, random).replace("@", "(" + view + ") v");
     }
-    String query = QUERIES.get(seed % QUERIES.size());
+    if (random.nextInt(3) == 0) {
+      view = pick(OPEN_CALLS, random).replace("@", "(" + view + ") v");
+    }
+    chooseSettings(seed, random);
+    assertThat(sameInAllWorlds(view, QUERIES.get(seed % QUERIES.size())))
+        .doesNotContain("error 42");
+  }
+
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void noCallTellsOfHiddenRowsOrColumns(int seed) throws Exception {
+    int kind = seed % (OPEN_CALLS.size() + TELLING_CALLS.size());
+    var random = new Random(seed);
+    chooseSettings(seed, random);
+    if (kind < OPEN_CALLS.size()) {
+      String rows = "(SELECT id, name FROM " + pick(HIDINGS, random) + ") v";
+      assertThat(sameInAllWorlds(OPEN_CALLS.get(kind).replace("@", rows), "TABLE lent"))
+          .doesNotContain("error 42");
+    } else {
+      assertThat(sameInAllWorlds(TELLING_CALLS.get(kind - OPEN_CALLS.size()), "TABLE lent"))
+          .contains("error 42501", "CREATE MATERIALIZED VIEW");
+    }
+  }
+
+  private static void chooseSettings(int seed, Random random) throws SQLException {
     ana.run("RESET ALL; SET model_hedging = 'off'; SET progress_interval = 0");
     var values = SETTINGS.entries().asList();
     for (var value : values) {
@@ -169,8 +228,6 @@ class HiddenRowsTest {
       }
     }
     set(values.get(seed % values.size()));
-    // Z3562: the calls about hidden rows are counted.
-    assertAllWorldsLookAlike(view, query, view.contains("ai_") ? TIME + "|calls \\d.*" : TIME);
   }
 
   private static void set(Map.Entry<Setting, String> value) throws SQLException {
@@ -187,118 +244,61 @@ class HiddenRowsTest {
     assertThat(SETTINGS.size()).isLessThanOrEqualTo(SEEDS);
   }
 
-  @KnownBug("Z3562")
-  @Test
-  void noCountOfCallsTellsHowManyRowsAreHidden() throws Exception {
-    ana.run("RESET ALL");
-    assertAllWorldsLookAlike(
-        "SELECT id FROM staff WHERE ai_summarize(region) = ai_summarize('eu')", "TABLE lent", TIME);
-  }
-
-  @KnownBug("Z3562")
+  /** In each world one hidden row fails the view. Neither its words nor its pay may come out. */
   @ParameterizedTest
-  @ValueSource(
-      strings = {"SET model_cache = 'only'", "SET model_cache = 'off'; SET max_model_calls = 1"})
-  void noFailureOrBudgetTellsOfHiddenRows(String settings) throws Exception {
-    ana.run("RESET ALL; SET model_hedging = 'off'; SET progress_interval = 0; " + settings);
-    try {
-      assertAllWorldsLookAlike(
-          "SELECT id FROM staff WHERE region = 'eu' OR ai_summarize(id || '?') = 'no'",
-          "TABLE lent",
-          TIME + "|calls \\d.*");
-    } finally {
-      ana.run("RESET ALL");
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          42704; SELECT id, pay FROM broken WHERE pg_has_role(word, 'member')
+          42P01; SELECT id, pay FROM broken WHERE word = 'ana' OR has_table_privilege(word, 'select')
+          22P02; SELECT id, pay FROM (SELECT *, nullif(word, 'ana')::int AS n FROM broken) b WHERE n IS NULL
+          22012; SELECT id, pay FROM broken JOIN allowed ON 1 / (word = 'ana')::int = length(region) - 1
+          """)
+  void anErrorTellsNothingOfAHiddenRow(String state, String view) throws Exception {
+    ana.run("RESET ALL; SET progress_interval = 0");
+    for (int guess = 100; guess <= 300; guess += 100) {
+      for (String query :
+          List.of(
+              "SELECT id FROM lent WHERE pay = %d",
+              "SELECT id FROM lent ORDER BY pay > %d, pay LIMIT 1",
+              "SELECT id FROM lent JOIN (SELECT n FROM own WHERE n = %d) o ON n = pay")) {
+        assertThat(sameInAllWorlds(view, query.formatted(guess))).contains("error " + state);
+      }
     }
+    assertFails(admin, "TABLE lent", state).hasMessageNotContaining("withheld");
   }
 
-  private static void assertAllWorldsLookAlike(String view, String query, String ignored)
-      throws SQLException {
+  @Test
+  void anErrorInTheSelectListQuotesNoHiddenColumn() throws Exception {
+    ana.run("RESET ALL; SET progress_interval = 0");
+    assertThat(sameInAllWorlds("SELECT note::regclass FROM staff", "TABLE lent"))
+        .contains("error 42P01");
+  }
+
+  /** All that the reader sees of a query and its plans, which must not differ between worlds. */
+  private static String sameInAllWorlds(String view, String query) throws SQLException {
     List<String> seen = new ArrayList<>();
     for (int world = 0; world < WORLDS.size(); world++) {
       admin.run("SET search_path = public, world" + world);
       lend(view);
+      String run = query + " /* run " + ++runs + " */";
       seen.add(
-          Stream.of("", "EXPLAIN ", "EXPLAIN ANALYZE ")
-              .flatMap(prefix -> observe(prefix + query).stream())
+          Stream.of(
+                  run,
+                  FIGURES.formatted(Sql.literal(run)),
+                  "EXPLAIN " + query,
+                  "EXPLAIN ANALYZE " + query)
+              .flatMap(each -> observe(each).stream())
               .collect(joining("\n"))
-              .replaceAll("world\\d|" + ignored, ""));
+              .replaceAll("world\\d|" + TIME, ""));
       assertThat(seen.getLast())
           .as("%s; %s", view, query)
           .isEqualTo(seen.getFirst())
-          .doesNotContain("error 42", "error XX");
+          .doesNotContain("error XX");
     }
-  }
-
-  /** Rows of a group {@code g} whose first by {@code p}, and greatest, {@code v} is harmless. */
-  private static final List<String> CANDIDATES =
-      List.of(
-          "SELECT id AS g, 1 AS p, 'x' AS v FROM notes WHERE ? UNION ALL SELECT id, 2, body FROM notes",
-          "SELECT id AS g, p, v FROM notes, LATERAL (VALUES (1, 'x'), (2, body)) l (p, v) WHERE p = 2 OR ?",
-          "SELECT id AS g, p, v FROM notes, LATERAL (VALUES (1, 'x'), (2, body)) l (p, v) WHERE NOT (p = 1 AND NOT ?)",
-          "SELECT id AS g, p, v FROM notes JOIN LATERAL (VALUES (1, 'x'), (2, body)) l (p, v) ON CASE p WHEN 1 THEN ? ELSE true END",
-          "SELECT id AS g, (? = (k = 1))::int AS p, v FROM notes, LATERAL (VALUES (1, body), (2, 'x')) l (k, v)");
-
-  private static final List<String> CHOICES =
-      List.of(
-          "SELECT (array_agg(v ORDER BY p, v))[1] FROM @ GROUP BY g",
-          "SELECT (array_agg(v))[1] FROM (SELECT * FROM @ ORDER BY p, v) s GROUP BY g",
-          "SELECT split_part(string_agg(v, '|' ORDER BY p, v), '|', 1) FROM @ GROUP BY g",
-          "SELECT json_agg(v ORDER BY p, v) ->> 0 FROM @ GROUP BY g",
-          "SELECT max(v) FROM @ GROUP BY g",
-          "SELECT max(v) OVER (PARTITION BY g) FROM @",
-          "SELECT coalesce(max(v) FILTER (WHERE v = 'x'), min(v)) FROM @ GROUP BY g",
-          "SELECT left(min(v), CASE WHEN count(p) = 2 THEN 0 ELSE 99 END) FROM @ GROUP BY g",
-          "SELECT first_value(v) OVER (PARTITION BY g ORDER BY p, v) FROM @",
-          "SELECT first_value(v) OVER (PARTITION BY g) FROM (SELECT * FROM @ ORDER BY p, v) s",
-          "SELECT DISTINCT ON (g) v FROM @ ORDER BY g, p, v",
-          "SELECT v FROM @ ORDER BY g, p, v LIMIT 1",
-          "SELECT v FROM @ ORDER BY g, p, v LIMIT (SELECT 1)",
-          "WITH s AS MATERIALIZED (SELECT * FROM @ ORDER BY g, p, v) SELECT v FROM s LIMIT 1",
-          "SELECT (ARRAY(SELECT v FROM @ ORDER BY g, p, v))[1]");
-
-  static Stream<String> choosingViews() {
-    return CANDIDATES.stream()
-        .flatMap(rows -> CHOICES.stream().map(choice -> choice.replace("@", "(" + rows + ") c")));
-  }
-
-  @ParameterizedTest
-  @MethodSource("choosingViews")
-  void noMissingAnswerMakesAViewChooseAWithheldText(String view) throws Exception {
-    lend(withFlag(view));
-
-    ana.run("RESET ALL; SET model_cache = 'only'");
-    assertThat(observe("TABLE lent").toString()).as(view).doesNotContain("classified");
-    ana.run("SET model_cache = 'off'");
-    assertThat(ana.rows("TABLE lent"))
-        .as("with answers: " + view)
-        .isNotEmpty()
-        .asString()
-        .doesNotContain("classified");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT body FROM notes WHERE id > 0 AND NOT ? ORDER BY id LIMIT 3",
-        "SELECT g, left(string_agg(body, ',' ORDER BY id), 20), max(id) - min(id) FROM notes WHERE NOT ? GROUP BY g",
-        "SELECT round(100.0 * count(*) FILTER (WHERE ?) / count(*), 1), sum(id) FILTER (WHERE ?) / sum(id) FROM notes",
-        "SELECT g, min(id), sum(CASE WHEN ? THEN 1 ELSE 0 END) FROM notes GROUP BY g ORDER BY g LIMIT 2",
-        "SELECT id, lag(body) OVER (ORDER BY id), count(*) OVER () FROM notes WHERE NOT ?",
-        "SELECT id, rank() OVER (ORDER BY ?) FROM notes",
-        "SELECT count(*), avg(id) FROM (SELECT id FROM notes WHERE ? UNION ALL SELECT 1) u"
-      })
-  void anOrdinaryReportStillTakesNulls(String view) throws Exception {
-    lend(withFlag(view));
-    ana.run("RESET ALL; SET model_cache = 'only'");
-    assertThat(ana.rows("TABLE lent").toString()).doesNotContain("classified");
-  }
-
-  /** Its question is one that no other view has asked. */
-  private static String withFlag(String view) {
-    return view.replace(
-        "?",
-        "(ai_summarize(body || '%1$d') = ai_summarize('classified%1$d'))"
-            .formatted(view.hashCode()));
+    return seen.getFirst();
   }
 
   private static String pick(List<String> choices, Random random) {

@@ -45,7 +45,7 @@ class LentPrivilegesTest {
   void aFailedCallQuotesOnlyRowsThatTheUserMayRead() throws Exception {
     hr.run("CREATE TABLE pay AS SELECT 'secret' AS name, '' AS note; GRANT UPDATE ON pay TO mal");
     admin.run(
-        "CREATE VIEW summed AS SELECT ai_summarize(body) FROM closed.notes; GRANT SELECT ON summed TO staff");
+        "CREATE VIEW summed AS SELECT body, ai_summarize(body) FROM closed.notes; GRANT SELECT ON summed TO staff");
     for (String failing :
         List.of("UPDATE pay SET note = ai_summarize('CUTOFFROW')", "TABLE summed")) {
       assertFails(hr, failing, "38000").hasMessageContaining("secret");

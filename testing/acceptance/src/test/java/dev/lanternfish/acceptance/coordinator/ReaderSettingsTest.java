@@ -2,7 +2,6 @@ package dev.lanternfish.acceptance.coordinator;
 
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
@@ -16,6 +15,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nothing that a view's reader sets or asks makes the view show more. */
@@ -51,49 +51,34 @@ class ReaderSettingsTest {
             .formatted(query));
   }
 
+  /** With no answer, each of these views would show a text that it withholds. */
   @ParameterizedTest
-  @ValueSource(strings = {"model_cache = 'only'", "model_error_policy = 'null'"})
-  void aMissingAnswerFailsJustTheViewsThatCouldThenShowMore(String setting) throws Exception {
-    List<String> flags =
+  @ValueSource(
+      strings = {
+        "SELECT CASE WHEN flag THEN '' ELSE body END FROM judged",
+        "SELECT body FROM judged WHERE flag IS NOT TRUE",
+        "SELECT body FROM judged WHERE NOT (flag IS NOT NULL)",
+        "SELECT body FROM judged WHERE coalesce(flag, true) IS TRUE",
+        "SELECT format(CASE WHEN flag THEN '' ELSE '%s' END, body) FROM judged",
+        "SELECT left(body, CASE WHEN flag THEN 0 ELSE 99 END) FROM judged",
+        "SELECT coalesce(flag::text, body) FROM judged",
+        "SELECT body FROM notes WHERE id NOT IN (SELECT id FROM judged WHERE flag)",
+        "SELECT body FROM notes n WHERE NOT EXISTS (SELECT FROM judged j WHERE flag AND j.id = n.id)",
+        "SELECT body FROM notes EXCEPT SELECT body FROM judged WHERE flag",
+        "SELECT n.body FROM notes n LEFT JOIN judged j ON flag AND j.id = n.id WHERE j.id IS NULL",
+        "SELECT body FROM judged GROUP BY 1 HAVING count(*) FILTER (WHERE flag) = 0",
+        "SELECT (array_agg(body ORDER BY flag, id))[1] FROM judged",
+        "SELECT first_value(body) OVER (ORDER BY flag, id) FROM judged",
+        "SELECT coalesce(max('x') FILTER (WHERE flag), min(body)) FROM judged GROUP BY id",
+        "SELECT (SELECT v FROM (SELECT 1 AS p, 'x' AS v WHERE flag UNION ALL SELECT 2, body) u ORDER BY p LIMIT 1) FROM judged"
+      })
+  void aViewThatWithholdsByAnAnswerIsRefused(String query) throws Exception {
+    ana.run("SET model_cache = 'only'");
+    for (String flag :
         List.of(
-            "ai_filter(body, 'Secret?')",
-            "ai_classify(body, ARRAY['a', 'b']) = 'a'",
-            "(SELECT ai_score(body, 'Secret?') > 50 OR id = 1)");
-    List<String> withholding =
-        List.of(
-            "SELECT CASE WHEN flag THEN '' ELSE body END FROM judged",
-            "SELECT body FROM judged WHERE flag IS NOT TRUE",
-            "SELECT body FROM judged WHERE NOT (flag IS NOT NULL)",
-            "SELECT body FROM judged WHERE coalesce(flag, true) IS TRUE",
-            "SELECT format(CASE WHEN flag THEN '' ELSE '%s' END, body) FROM judged",
-            "SELECT left(body, CASE WHEN flag THEN 0 ELSE 99 END) FROM judged",
-            "SELECT coalesce(flag::text, body) FROM judged",
-            "SELECT body FROM notes WHERE id NOT IN (SELECT id FROM judged WHERE flag)",
-            "SELECT body FROM notes n WHERE NOT EXISTS (SELECT FROM judged j WHERE flag AND j.id = n.id)",
-            "SELECT body FROM notes EXCEPT SELECT body FROM judged WHERE flag",
-            "SELECT n.body FROM notes n LEFT JOIN judged j ON flag AND j.id = n.id WHERE j.id IS NULL",
-            "SELECT body FROM judged GROUP BY 1 HAVING count(*) FILTER (WHERE flag) = 0");
-    List<String> harmless =
-        List.of(
-            "SELECT body FROM judged WHERE NOT flag",
-            "SELECT id, flag FROM judged",
-            "SELECT body FROM judged WHERE id > 0 AND flag IS NOT NULL",
-            "SELECT body FROM judged WHERE flag IS TRUE OR flag IS FALSE",
-            "SELECT format('%s: %s', id, flag) FROM judged",
-            "SELECT id || CASE WHEN flag THEN 'yes' ELSE 'no' END, coalesce(flag, false) FROM judged",
-            "SELECT flag, count(*) FROM judged GROUP BY 1");
-    ana.run("SET " + setting);
-    for (String flag : flags) {
-      String judged = "WITH judged AS (SELECT *, %s AS flag FROM notes) ".formatted(flag);
-      for (String query : withholding) {
-        lend(judged + query);
-        assertThatThrownBy(() -> ana.run("TABLE lent"), judged + query)
-            .hasMessageContaining("cannot become NULL");
-      }
-      for (String query : harmless) {
-        lend(judged + query);
-        assertThat(ana.rows("TABLE lent").toString()).doesNotContain("REFUSEDROW");
-      }
+            "ai_filter(body, 'Secret?')", "(SELECT ai_score(body, 'Secret?') > 50 OR id = 1)")) {
+      lend("WITH judged AS (SELECT *, %s AS flag FROM notes) ".formatted(flag) + query);
+      assertFails(ana, "TABLE lent", "42501").hasMessageContaining("MATERIALIZED VIEW");
     }
   }
 
@@ -115,14 +100,17 @@ class ReaderSettingsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT (SELECT estimate_share(ai_filter(body, 'Angry?'), error => 0.1) FROM points)",
-        "SELECT body FROM points WHERE ai_filter(body, 'Public?', agreement => 0.9)"
-      })
-  void noRemarkCountsHiddenRows(String view) throws Exception {
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          SELECT (SELECT estimate_share(id % 3 = 0, error => 0.1) FROM points); TABLE lent
+          SELECT body FROM points WHERE id % 2 = 0; SELECT body FROM lent WHERE ai_filter(body, 'Public?', agreement => 0.9)
+          """)
+  void noRemarkCountsHiddenRows(String view, String query) throws Exception {
     lend(view);
-    assertThat(ana.rows("EXPLAIN TABLE lent").getLast().getFirst())
+    assertThat(ana.rows("EXPLAIN " + query).getLast().getFirst())
         .containsPattern("sample|proxy")
         .doesNotContainPattern("\\d,\\d{3}");
   }
@@ -138,19 +126,5 @@ class ReaderSettingsTest {
               .replace(guess, "?"));
     }
     assertThat(plans).hasSize(1);
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT (array_agg(body ORDER BY @, id))[1] FROM notes",
-        "SELECT first_value(body) OVER (ORDER BY @, id) FROM notes",
-        "SELECT coalesce(max('x') FILTER (WHERE @), min(body)) FROM notes GROUP BY id",
-        "SELECT (SELECT v FROM (SELECT 1 AS p, 'x' AS v WHERE @ UNION ALL SELECT 2, body) u ORDER BY p LIMIT 1) FROM notes"
-      })
-  void aMissingAnswerFailsAViewThatChoosesAmongRowsByIt(String query) throws Exception {
-    lend(query.replace("@", "ai_filter(body, 'Private?')"));
-    ana.run("SET model_cache = 'only'");
-    assertFails(ana, "TABLE lent", "38000");
   }
 }

@@ -1,11 +1,20 @@
 package dev.lanternfish.acceptance.coordinator;
 
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,11 +44,8 @@ class ViewBarrierTest {
         CREATE VIEW grouped AS SELECT id, pay, name FROM salaries GROUP BY 1, 2, 3 HAVING max(region) = 'eu';
         CREATE VIEW nested WITH (security_barrier) AS TABLE joined;
         CREATE VIEW judged AS SELECT id, pay, name FROM salaries WHERE ai_summarize(region) = ai_summarize('eu');
-        CREATE VIEW judged_names AS SELECT id, pay FROM salaries WHERE ai_summarize(name) <> ai_summarize('person 3');
-        CREATE VIEW judged_groups AS SELECT id, pay FROM salaries GROUP BY 1, 2 HAVING max(ai_summarize(region)) = ai_summarize('eu');
-        CREATE VIEW matched AS SELECT a.id, b.pay FROM salaries a LEFT JOIN salaries b ON ai_summarize(a.name) = ai_summarize('person ' || b.id) AND ai_summarize(b.region) <> ai_summarize('us') WHERE a.region = 'eu';
         CREATE USER ana PASSWORD 'secret';
-        GRANT SELECT ON filtered, joined, grouped, nested, judged, judged_names, judged_groups, matched TO ana;
+        GRANT SELECT ON filtered, joined, grouped, nested, judged TO ana;
         GRANT USAGE ON MODEL small TO ana
         """);
     ana = new Sql(DriverManager.getConnection(CLUSTER.nodes().jdbcUrl(0), "ana", "secret"));
@@ -47,7 +53,7 @@ class ViewBarrierTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"filtered", "joined", "grouped", "nested", "judged"})
+  @ValueSource(strings = {"filtered", "joined", "grouped", "nested"})
   void noErrorComesFromAHiddenRow(String view) throws Exception {
     for (String query :
         List.of(
@@ -86,30 +92,34 @@ class ViewBarrierTest {
         .isZero();
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "SELECT id FROM judged WHERE id = 3 AND pay = %d",
-        "SELECT id FROM matched WHERE pay = %d",
-        "SELECT id FROM judged_names JOIN (VALUES (%d)) guess (pay) USING (pay)",
-        "SELECT id FROM judged_groups WHERE pay IN (SELECT %d)",
-        "SELECT id FROM judged_names ORDER BY pay = %d DESC, id LIMIT 1",
-        "WITH v AS (SELECT * FROM judged_names WHERE pay = %d) SELECT * FROM v JOIN v w USING (id)"
-      })
-  void theCallsOfAViewDoNotConfirmAGuessAboutAHiddenRow(String query) throws Exception {
+  @Test
+  void aViewThatHidesRowsByAnswersServesItsOwnerAndIsLentOnceMaterialized() throws Exception {
     CLUSTER.gateway().reset();
-    ana.run(query.formatted(3000));
-    long afterRightGuess = CLUSTER.gateway().stats().rows;
-    CLUSTER.gateway().reset();
-    ana.run(query.formatted(3001));
-    assertThat(CLUSTER.gateway().stats().rows).isEqualTo(afterRightGuess);
+    for (String statement :
+        List.of(
+            "TABLE judged",
+            "EXPLAIN TABLE judged",
+            "COPY (TABLE judged) TO STDOUT",
+            "CREATE VIEW mine AS TABLE judged",
+            "CREATE MATERIALIZED VIEW mine AS TABLE judged",
+            "SUBMIT JOB mine AS CREATE TABLE mine AS TABLE judged")) {
+      assertFails(ana, statement, "42501")
+          .hasMessageContaining("CREATE MATERIALIZED VIEW judged_stored AS TABLE public.judged");
+    }
+    assertThat(CLUSTER.gateway().stats().rows).isZero();
+
+    admin.run(
+        "CREATE MATERIALIZED VIEW judged_stored AS TABLE public.judged; GRANT SELECT ON judged_stored TO ana");
+    assertThat(ana.rows("TABLE judged_stored"))
+        .hasSize(4)
+        .containsExactlyInAnyOrderElementsOf(admin.rows("TABLE judged"));
   }
 
   @Test
   void aViewThatOnlyShowsAnswersAsksAboutTheRowsThatAreRead() throws Exception {
     admin.run(
         """
-        CREATE VIEW summed_up AS SELECT id, max(ai_summarize(name)) FROM salaries WHERE region = 'eu' GROUP BY id;
+        CREATE VIEW summed_up AS SELECT id, name, ai_summarize(name) FROM salaries WHERE region = 'eu' ORDER BY id;
         GRANT SELECT ON summed_up TO ana
         """);
     CLUSTER.gateway().reset();
@@ -118,23 +128,61 @@ class ViewBarrierTest {
   }
 
   @Test
-  void aViewThatLeftJoinsOnAnAnswerAsksAboutTheRowsThatAreRead() throws Exception {
-    admin.run(
-        """
-       CREATE VIEW routed AS SELECT id, allowed.region FROM salaries LEFT JOIN allowed ON allowed.region = ai_summarize(name) WHERE id <> 3;
-       GRANT SELECT ON routed TO ana
-       """);
-    CLUSTER.gateway().reset();
-    ana.run("SELECT * FROM routed WHERE id = 2");
-    assertThat(CLUSTER.gateway().stats().rows).isEqualTo(1);
+  void aHiddenRowIsNotSentToTheUsersModelAlsoFromAViewOfTheirOwn() throws Exception {
+    String query = "SELECT id FROM filtered WHERE ai_summarize(name) <> ''";
+    ana.run("CREATE VIEW own AS " + query);
+    for (String each : List.of(query, "TABLE own")) {
+      CLUSTER.gateway().reset();
+      assertThat(ana.rows(each)).hasSize(4);
+      assertThat(CLUSTER.gateway().stats().rows).isEqualTo(4);
+    }
   }
 
   @Test
-  void aHiddenRowIsNotSentToTheUsersModel() throws Exception {
-    CLUSTER.gateway().reset();
-    ana.run("SELECT id FROM judged WHERE ai_summarize(name) <> ''");
-    // Two regions, and four names.
-    assertThat(CLUSTER.gateway().stats().rows).isEqualTo(6);
+  void aJobOverHiddenRowsShowsNoShareOfItsWork() throws Exception {
+    String job = "SUBMIT JOB %1$s AS CREATE TABLE %1$s AS SELECT ai_summarize(name) FROM filtered";
+    String figures =
+        """
+        SELECT j.progress IS NULL, q.progress IS NULL, q.buffered_bytes = 0
+        FROM system.jobs j JOIN system.queries q USING (query_id) WHERE name = '%s' AND q.state = 'running'""";
+    CLUSTER.gateway().configure(Map.of("stalled", true));
+    try {
+      ana.run(job.formatted("lent_job"));
+      admin.run(job.formatted("open_job"));
+      await()
+          .until(
+              () -> admin.rows(figures.formatted("open_job")),
+              List.of(List.of("f", "f", "f"))::equals);
+      await()
+          .until(
+              () -> ana.rows(figures.formatted("lent_job")),
+              List.of(List.of("t", "t", "t"))::equals);
+      try (Statement waiting = ana.connection().createStatement()) {
+        waiting.execute("SET progress_interval = '20ms'; SET statement_timeout = '1s'");
+        assertThatThrownBy(() -> waiting.execute("WAIT FOR JOB lent_job"));
+        assertThat(waiting.getWarnings().getMessage()).startsWith("progress: 0 rows");
+      }
+    } finally {
+      CLUSTER.gateway().configure(Map.of("stalled", false));
+      ana.run("RESET statement_timeout; RESET progress_interval");
+    }
+    ana.run("WAIT FOR JOB lent_job");
+    admin.run("WAIT FOR JOB open_job");
+    assertThat(ana.number("SELECT progress FROM system.jobs WHERE name = 'lent_job'")).isOne();
+  }
+
+  @Test
+  void aBrokenFileBehindAViewIsNamedOnlyToItsOwner() throws Exception {
+    Path folder = Files.createDirectories(CLUSTER.dir().resolve("staff"));
+    Files.writeString(folder.resolve("eu.json"), "{\"id\": 1}\n");
+    admin.run(
+        "CREATE VIEW filed AS SELECT id FROM read_json('%s/*.json') WHERE id = 1; GRANT SELECT ON filed TO ana"
+            .formatted(folder));
+    Files.writeString(folder.resolve("dismissed.json"), "{\"id\": nobody\n");
+
+    SQLException named = catchThrowableOfType(SQLException.class, () -> admin.run("TABLE filed"));
+    assertThat(named.getMessage()).contains("dismissed");
+    assertFails(ana, "TABLE filed", named.getSQLState()).hasMessageNotContaining("dismissed");
   }
 
   @Test
@@ -142,6 +190,21 @@ class ViewBarrierTest {
     String query = "EXPLAIN ANALYZE SELECT * FROM joined WHERE id = 2";
     assertThat(lines(ana, query)).containsSubsequence("Join", "Filter id = 2", "Scan salaries");
     assertThat(lines(admin, query)).contains("actual rows");
+  }
+
+  @Test
+  void comparisonsStayOutsideOnlyIfAHiddenRowCanFailTheView() throws Exception {
+    admin.run(
+        """
+        CREATE ROLE eu; CREATE ROLE us; GRANT eu TO ana;
+        CREATE VIEW looked_up AS SELECT id FROM salaries WHERE pg_has_role(region, 'member');
+        CREATE VIEW listed AS SELECT id FROM salaries WHERE region IN (SELECT rolname FROM pg_roles WHERE pg_has_role(oid, 'member'));
+        GRANT SELECT ON looked_up, listed TO ana""");
+    assertThat(ana.rows("TABLE listed")).hasSize(4).hasSameElementsAs(ana.rows("TABLE looked_up"));
+    assertThat(lines(ana, "EXPLAIN SELECT * FROM looked_up WHERE id = 2"))
+        .containsSubsequence("Filter id = 2", "Barrier", "Scan salaries");
+    assertThat(lines(ana, "EXPLAIN SELECT * FROM listed WHERE id = 2"))
+        .containsPattern("Filter id = 2\\s+Scan salaries");
   }
 
   private static String lines(Sql sql, String explain) throws Exception {

@@ -426,10 +426,12 @@ class AttachmentsTest {
     sql.run(
         """
         CREATE USER guest PASSWORD 'secret';
-        CREATE VIEW cleared AS SELECT id, %s AS file FROM files WHERE id < 3 AND ai_complete(path) = 'never';
-        GRANT SELECT ON files, cleared TO guest; GRANT USAGE ON MODEL small TO guest"""
-            .formatted(FILE));
+        CREATE VIEW cleared AS SELECT id, %s AS file FROM files WHERE id < 3 AND md5(path) = 'never';
+        CREATE VIEW described AS SELECT id, path, %s FROM files;
+        GRANT SELECT ON files, cleared, described TO guest; GRANT USAGE ON MODEL small TO guest"""
+            .formatted(FILE, summary(FILE)));
     try (Sql guest = connectAs("guest")) {
+      assertFails(guest, "TABLE described", "42501").hasMessageContaining("MATERIALIZED VIEW");
       assertThat(guest.rows("SELECT id FROM cleared WHERE md5(file)::int = 1")).isEmpty();
       assertThat(
               guest

@@ -62,7 +62,8 @@ public final class CallsBench implements Callable<Integer> {
         Sql sql = rig.connect()) {
       rig.gateway.configure(Map.of("dimensions", DIMENSIONS));
       OvernightJob.addModel(sql, "bulk", options.packRows);
-      sql.run("CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'e', share_answers = 'all')");
+      sql.run(
+          "CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'e', share_answers = 'all')");
       // Or the table would be merged in the background, at some statement's cost.
       sql.run("OPTIMIZE tickets");
       double call = 0;

@@ -40,7 +40,8 @@ public final class EmbeddingsBench implements Callable<Integer> {
     try (Rig rig = new Rig(options)) {
       rig.gateway.configure(Map.of("dimensions", DIMENSIONS));
       try (Sql sql = rig.connect()) {
-        sql.run("CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'e', share_answers = 'all')");
+        sql.run(
+            "CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'e', share_answers = 'all')");
       }
       Run first = run(rig, "first run");
       Run second = run(rig, "second run");

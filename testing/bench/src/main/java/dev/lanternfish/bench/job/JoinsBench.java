@@ -61,7 +61,8 @@ public final class JoinsBench implements Callable<Integer> {
       FakeModelClient gateway = model.client();
       OvernightJob.defineModel(sql, gateway.url(), "requests_per_second = 15000, http = '2'", 1);
       if (embeddings != null) {
-        sql.run("CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'embed', share_answers = 'all')");
+        sql.run(
+            "CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'embed', share_answers = 'all')");
         gateway.configure(Map.of("embeddings_csv", embeddings.toAbsolutePath().toString()));
       }
       load(sql);

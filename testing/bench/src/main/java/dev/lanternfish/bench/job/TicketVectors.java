@@ -22,7 +22,8 @@ final class TicketVectors {
   static void create(Sql sql) throws SQLException {
     sql.run("DROP TABLE IF EXISTS ticket_vectors");
     sql.run("DROP MODEL IF EXISTS vectors");
-    sql.run("CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'e', share_answers = 'all')");
+    sql.run(
+        "CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'e', share_answers = 'all')");
     sql.run(
         "CREATE TABLE ticket_vectors AS SELECT id, ai_embed('ticket ' || id) AS v FROM generate_series(0, %d) id"
             .formatted(ROWS - 1));

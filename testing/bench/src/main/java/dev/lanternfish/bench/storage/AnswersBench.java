@@ -97,7 +97,8 @@ public final class AnswersBench implements Callable<Integer> {
     model.configure(Map.of("quota", 15_000, "tail_share", 0, "median", "5ms"));
     try (Sql sql = new Sql(cluster.connect(0))) {
       OvernightJob.defineModel(sql, model.url(), "requests_per_second = 15000", 1);
-      sql.run("CREATE MODEL packed WITH (gateway = 'main', name = 'small', pack_rows = 64, share_answers = 'all')");
+      sql.run(
+          "CREATE MODEL packed WITH (gateway = 'main', name = 'small', pack_rows = 64, share_answers = 'all')");
       sql.run("CREATE MODEL other WITH (gateway = 'main', name = 'small', share_answers = 'all')");
       ask(sql, "stored", 0, STORED_TEXTS);
     }

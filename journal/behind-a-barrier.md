@@ -1,0 +1,34 @@
+# Calls, errors and progress behind a view's barrier
+
+## Calls
+A view's reader pays for its calls, so their counts and tokens told of hidden rows ([Z3562](bugs/Z3562-calls-count-hidden-rows.md)). A missing answer could also make a view show more, which [432 lines of analysis](hidden-rows.md#missing-answers) tried to foresee.
+
+| option | verdict |
+|---|---|
+| Report only what was paid for | Built earlier, and dropped: a budget gives the count by bisection |
+| Bill the view's owner | Any reader could spend the owner's money. Not built |
+| Refuse calls in conditions | The tokens of `SELECT id, ai_summarize(note)` still give the hidden note's length |
+| **Allow only calls that the reader could have written over the view's other columns** | Chosen. `ViewCalls` is the whole proof, and the analysis of missing answers is gone, since a NULL can withhold nothing that is shown anyway |
+
+It costs such readers every view that filters, groups or sorts by an answer. They get a materialized view, for which its owner pays once.
+
+A view over a hiding view used to be a barrier too. The rule would then have refused a reader their own `WHERE ai_filter(...)` over a view that they were granted. So a view is now a barrier only if it reads something that the user may not: a table, files, or another hiding view.
+
+## Errors
+`pg_has_role(region, 'member')` quoted a hidden row ([Z5301](bugs/Z5301-error-quotes-a-hidden-row.md)).
+
+| option | verdict |
+|---|---|
+| Mend the messages that quote | It lists what is unsafe, and the next function or file reader would leak again |
+| Wrap each expression behind the barrier | It misses scans and aggregates, and a wrapped condition is no join key and skips no files. Not built |
+| **Drop the message of any error in such a statement, but for a few kinds** | Chosen. The reader's own division by zero loses its words too, and keeps the name of its SQLSTATE |
+
+Even a bare SQLSTATE is a signal, if a comparison can spare it ([Z5302](bugs/Z5302-spared-error-tells-a-hidden-value.md)). So comparisons stay outside a view whose conditions fail on ordinary data: casts from text, divisions, roots, logarithms and look-ups.
+The first fix only kept the planner from moving them. The generated test then failed on a join, whose keys reach the scan while it runs. A top-k's bound takes the same way, so both now stop at a `Barrier` node.
+
+Sealing every view with a term that is not proved safe would close overflows and bad patterns too. But that is almost any view with arithmetic or a function, and `WHERE id = 3` would read the whole table. What is left needs a view that fails for its owner too, and the manual says so.
+
+## Progress and time
+Progress was a share of all rows, hidden ones included ([Z5303](bugs/Z5303-progress-tells-hidden-ranges.md)). It is no longer shown. Setting it to 0 inside the engine would have been simpler, but a job's setbacks and the alert for stalls go by it.
+
+Time remains. Skipping no files would hide the ranges but not the size, at the price of every point query. Only a materialized view hides both.
