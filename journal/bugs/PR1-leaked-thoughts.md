@@ -1,7 +1,7 @@
 # PR1. A model's thoughts are committed as part of its answer
 Status: fixed
 Found by: an independent tester (a model), from public reports
-Test: `RealRepliesTest.aTextIsAnAnswerOnlyIfItIsWhole`, `RealRepliesTest.aTextThatQuotesAMarkerDoesNotExposeTheModelsThought`, `QuestionsTest.aStoredTextWithAThoughtsMarkerIsAnAnswerOnlyIfItWasChecked`
+Test: `ThoughtsTest.theResultIsExactlyTheAnswerOrAnError`, `ThoughtsTest.proseIsReadAsDeclared`, `StoredThoughtsTest`
 
 **How it showed.** `ai_redact` gave `The name is Ana Pell.</think>[NAME] wants a refund.`, and stored it. Gemma's channel and two spellings of gpt-oss's stayed too, and a label after any of them failed its row.
 
@@ -20,3 +20,5 @@ Tables that hold leaked answers are found by `WHERE answer ~ '</(seed:)?think>|\
 
 **Limits.** A thought with no marker, or an unknown one, cannot be seen. That includes gpt-oss's bare `analysis` with no `assistantfinal` after it. For answers that name a marker unasked, see [Z960](Z960-answer-that-names-a-marker.md).
 Stored answers with `</thinking>`, `</thought>`, `</reasoning>` or `[/THINK]` are served as they are, since prompts ask for those.
+
+**Superseded** in 0.6.0 by [declared thoughts](../declared-thoughts.md), which deleted these rules and their tests.

@@ -12,3 +12,5 @@ Usage alone cannot convict, since some gateways count only text. So a reply that
 **Left.** Recordings, replies with no usage, and a model that words its two answers differently. No real model was tried.
 
 An independent tester (a model) then tried the fix. It caught a plainly blind gateway, but caused [Z3324](Z3324-check-of-sight-costs-answers.md). What it misses is open as [Z3147](Z3147-long-template-hides-a-blind-gateway.md).
+
+**Superseded** in 0.6.0 by [a proof of sight](../proof-of-sight.md).

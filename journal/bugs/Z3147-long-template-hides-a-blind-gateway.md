@@ -1,7 +1,7 @@
 # Z3147. A gateway that drops pictures is not found if it bills a long template
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the fixes of batches, stored answers and replies
-Test: `DoubtfulAnswersTest.aBlindGatewayWithADearTemplateIsFoundUnderALimit`; for the fixed part, the tests named `aBlindGatewayIsFoundThough...`
+Test: `SightTest.aBlindGatewayGetsNoRowUnderAnyBillLimitBudgetOrThrottling`, `DoubtfulAnswersTest.aBlindGatewayWithADearTemplateIsFoundUnderALimit`
 
 The check of [Z2150](Z2150-dropped-attachment-is-answered.md) started only if a reply billed about its text. With 70 more tokens there was no probe, and 600 wrong answers were committed, as in 0.4.0.
 
@@ -17,3 +17,5 @@ The check of [Z2150](Z2150-dropped-attachment-is-answered.md) started only if a 
 - *A gateway that answers no probe.* A routine check is [skipped after 15 s](Z4444-throttled-routine-probe-holds-answers.md), or in an outage, and the answers are used.
 - *A model that guesses.* Three different wrong words at equal bills can come from a blind model, or from a weak one behind a gateway that counts only text.
 - *Recordings.* They are not checked. That needs probes with speech, and a real model to try them on: one that calls a tone no recording would be refused for good.
+
+**Fixed in 0.6.0** by [a proof of sight](../proof-of-sight.md), which comes before any row and outside LIMITs and budgets. Recordings are refused unless they are vouched for. A gateway that goes blind between proofs is a stated limit.

@@ -36,6 +36,7 @@ final class Conversation {
   private long bytes;
   private long mediaTokens;
   private @Nullable String lastOfUser;
+  private @Nullable Media lastMedia;
 
   /**
    * @param schema a missing node for prose
@@ -61,6 +62,7 @@ final class Conversation {
           if (!behavior.dropMedia) {
             mediaTokens += media.addTo(question, behavior);
             texts.add(Media.asText(media.content()));
+            lastMedia = media;
           }
         } else {
           addText(part.path("text").asText());
@@ -99,7 +101,10 @@ final class Conversation {
     question.inputTokens = Question.promptTokens(bytes, behavior) + mediaTokens;
     question.longestInputTokens = question.inputTokens;
     question.outputCap = cap;
-    Turn turn = end(ChatContent.of(schema, lastOfUser, question, behavior), cap);
+    String usual = ChatContent.of(schema, lastOfUser, question, behavior);
+    boolean asksForDigits = schema.isMissingNode() && lastOfUser.contains("digits");
+    Turn turn =
+        end(asksForDigits && lastMedia != null ? lastMedia.digits().orElse(usual) : usual, cap);
     question.outputTokens = Question.tokens(Question.bytes(turn.content()));
     return turn;
   }

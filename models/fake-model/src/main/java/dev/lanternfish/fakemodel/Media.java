@@ -8,6 +8,7 @@ import com.google.common.hash.Hashing;
 import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.model.Gateway;
 import java.util.Base64;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -95,6 +96,11 @@ public record Media(MediaType type, byte[] content) {
         .filter(type -> claimed.equals(type.mimeType()) || claimed.equals(type.extension()))
         .map(type -> new Media(type, content))
         .orElseThrow(() -> new IllegalArgumentException("an attachment is not of its stated type"));
+  }
+
+  /** The digits that are printed in it, if it is a plain picture of some. */
+  public Optional<String> digits() {
+    return DigitReader.read(this);
   }
 
   /** Returns its tokens. */

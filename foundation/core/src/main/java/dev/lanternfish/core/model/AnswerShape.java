@@ -55,17 +55,17 @@ public sealed interface AnswerShape {
     byte @Nullable [] encode(JsonNode answer);
   }
 
-  /**
-   * Prose, stored as UTF-8. Earlier releases stored some answers with the model's thoughts, so a
-   * text that looks like those counts only if it starts with {@link #CHECKED}.
-   */
+  /** Prose, stored as UTF-8. */
   record Text() implements Written {
-    /** Says that the markers were found in the request too. No text has this character. */
-    private static final String CHECKED = "\0";
+    /**
+     * Starts an empty answer, and those with markers that releases up to 0.5.0 stored. It is no
+     * part of the answer, and no text has this character.
+     */
+    private static final String MARK = "\0";
 
     /** The stored form of an answer that is rightly empty. */
     public static byte[] empty() {
-      return CHECKED.getBytes(UTF_8);
+      return MARK.getBytes(UTF_8);
     }
 
     @Override
@@ -83,20 +83,18 @@ public sealed interface AnswerShape {
       if (!answer.isTextual() || answer.textValue().isBlank()) {
         return null;
       }
-      String text = Jsonb.withoutNul(answer.textValue());
-      return (Thoughts.mayStart(text) ? CHECKED + text : text).getBytes(UTF_8);
+      return Jsonb.withoutNul(answer.textValue()).getBytes(UTF_8);
     }
 
     @Override
     public Object decode(byte[] stored) {
       String text = new String(stored, UTF_8);
-      return text.startsWith(CHECKED) ? text.substring(CHECKED.length()) : text;
+      return text.startsWith(MARK) ? text.substring(MARK.length()) : text;
     }
 
     @Override
     public boolean isAnswer(byte[] stored) {
-      String text = new String(stored, UTF_8);
-      return !text.isBlank() && (text.startsWith(CHECKED) || !Thoughts.mayStart(text));
+      return !new String(stored, UTF_8).isBlank();
     }
   }
 

@@ -186,14 +186,24 @@ public record Model(
 
   /** The same model, with one row in each request. */
   public Model unpacked() {
-    return with(pool, new Cache(cacheGeneration, cacheTtl), common, 1);
+    return with(pool, new Cache(cacheGeneration, cacheTtl), common, 1, thoughtEnd);
+  }
+
+  /** The same model, whose replies are taken whole. */
+  public Model withoutThoughtEnd() {
+    return with(pool, new Cache(cacheGeneration, cacheTtl), common, packRows, "");
   }
 
   private Model with(Pool routes, Cache own, @Nullable Cache other) {
-    return with(routes, own, other, packRows);
+    return with(routes, own, other, packRows, thoughtEnd);
   }
 
-  private Model with(Pool routes, Cache own, @Nullable Cache other, int rowsPerRequest) {
+  private Model with(
+      Pool routes,
+      Cache own,
+      @Nullable Cache other,
+      int rowsPerRequest,
+      @Nullable String endOfThought) {
     return new Model(
         name,
         routes,
@@ -206,7 +216,7 @@ public record Model(
         rowsPerRequest,
         structuredOutput,
         systemMessage,
-        thoughtEnd,
+        endOfThought,
         vouchedFor,
         reuseAnswers,
         sharing,

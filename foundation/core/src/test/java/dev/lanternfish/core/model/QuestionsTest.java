@@ -254,26 +254,15 @@ class QuestionsTest {
   @Test
   void whatWasStoredUnderALaxerCheckIsNoAnswer() {
     AnswerShape text = new AnswerShape.Text();
-    assertThat(List.of("", " ", "<think>hmm</think>Late.", "Late."))
+    assertThat(List.of("", " ", "Late."))
         .map(stored -> text.isAnswer(stored.getBytes(UTF_8)))
-        .containsExactly(false, false, false, true);
+        .containsExactly(false, false, true);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "It is Ana.</think>[NAME] left.",
-        "<|channel>thought\nHm.<channel|>Late.",
-        "analysisHm.assistantfinalLate.",
-        "<|channel|>final<|message|>Late."
-      })
-  void aStoredTextWithAThoughtsMarkerIsAnAnswerOnlyIfItWasChecked(String stored) {
-    var text = new AnswerShape.Text();
-    assertThat(text.isAnswer(stored.getBytes(UTF_8))).isFalse();
-
-    byte[] checked = text.encode(TextNode.valueOf(stored));
-    assertThat(text.isAnswer(checked)).isTrue();
-    assertThat(text.decode(checked)).isEqualTo(stored);
+  @Test
+  void theMarkThatEarlierReleasesStoredIsNoPartOfAText() {
+    assertThat(new AnswerShape.Text().decode("\0a</think>b".getBytes(UTF_8)))
+        .isEqualTo("a</think>b");
   }
 
   @ParameterizedTest
@@ -283,7 +272,7 @@ class QuestionsTest {
         "<reasoning>Late.</reasoning>refund",
         "[THINK] Pad X1"
       })
-  void otherTextsAreStoredAsBefore(String stored) {
+  void aTextIsStoredAsItIs(String stored) {
     var text = new AnswerShape.Text();
     assertThat(text.isAnswer(stored.getBytes(UTF_8))).isTrue();
     assertThat(text.encode(TextNode.valueOf(stored))).isEqualTo(stored.getBytes(UTF_8));

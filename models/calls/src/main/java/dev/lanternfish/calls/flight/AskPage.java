@@ -160,6 +160,7 @@ final class AskPage implements Flusher.Flushable {
     Frame.Source source = site.answers().own.sourceOf(stored, question);
     var value = new Result.Value(stored.value());
     if (source == null
+        || !StoredProse.passes(site.answers().model, question, stored)
         || !site.answers().own.packVerdicts.isKnown(stored)
         || (outcomes != null
             && !outcomes.tryEnter(OutcomeKey.of(keys[ask], question.size()), value))) {

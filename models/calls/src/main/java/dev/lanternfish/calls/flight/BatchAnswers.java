@@ -135,9 +135,17 @@ final class BatchAnswers {
       return flights.byKey.get(key) instanceof Flight flight && flight.isUnderWay();
     }
 
-    /** Whether the job asked in order to renew this answer: it had expired, or the cache is off. */
+    /**
+     * Whether the job asked in order to renew this answer: it had expired, it may hold a thought,
+     * or the cache is off.
+     */
     private boolean wasPassedOver(Stored stored) {
-      return stored.storedAtMillis() < surveyedAtMillis() && place.sourceOf(stored) == null;
+      return stored.storedAtMillis() < surveyedAtMillis() && !isSurelyUsable(stored);
+    }
+
+    private boolean isSurelyUsable(Stored stored) {
+      return place.sourceOf(stored, delivery.question()) != null
+          && StoredProse.passes(answers.model, delivery.question(), stored);
     }
 
     /** The newest answer wins everywhere, so one with this date loses to any bought since. */

@@ -75,6 +75,19 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
     }
   }
 
+  @Override
+  public byte @Nullable [] inputOrAskAgain() {
+    if (!isWaiting()) {
+      return null;
+    }
+    // A flight that has its value has let go of its text.
+    if (flight.value() == null && flight.text() instanceof Texts.Text text) {
+      return text.read();
+    }
+    call.giveBack();
+    return null;
+  }
+
   /** A task keeps few unsent calls. Held ones count as sent, or they would soon be all of those. */
   @Override
   public void held() {

@@ -36,6 +36,13 @@ final class Search implements Lookup {
     /** The table of the latest ask that waits for it, if its outcome is entered in one. */
     @Nullable OutcomeTable table();
 
+    /**
+     * Null if the asks left it behind. They have then been given back, and come again with it.
+     *
+     * @throws SqlException if the disk fails
+     */
+    byte @Nullable [] inputOrAskAgain();
+
     void found(Result result, Frame.Source source);
 
     /**
@@ -145,23 +152,51 @@ final class Search implements Lookup {
       place.packVerdicts.learn(stored, this);
       return;
     }
-    if (stored != null && sourceOf(stored) instanceof Frame.Source source) {
-      if (mayHaveFailed && answers.mayFollowOwnFailure(stored)) {
-        answers.findFailure(
-            key,
-            question,
-            note -> {
-              if (note.orElse(null) instanceof RunNote.Settled(Result paid)) {
-                share(paid);
-              } else {
-                take(stored, source);
-              }
-            });
-      } else {
-        take(stored, source);
-      }
+    if (stored == null || !(sourceOf(stored) instanceof Frame.Source source)) {
+      passOver(stored);
+    } else if (StoredProse.passes(answers.model, question, stored)) {
+      takeUnlessFailed(stored, source);
+    } else {
+      testAgainstInput(stored, source);
+    }
+  }
+
+  /** Markup is no sign of a thought if the input has it too. */
+  private void testAgainstInput(Stored stored, Frame.Source source) {
+    byte[] input;
+    try {
+      input = reader.inputOrAskAgain();
+    } catch (SqlException diskFailed) {
+      unreadable(diskFailed);
       return;
     }
+    if (input == null) {
+      answers.searches.ended(stored.value().length);
+    } else if (StoredProse.passes(answers.model, question, stored, input)) {
+      takeUnlessFailed(stored, source);
+    } else {
+      passOver(stored);
+    }
+  }
+
+  private void takeUnlessFailed(Stored stored, Frame.Source source) {
+    if (mayHaveFailed && answers.mayFollowOwnFailure(stored)) {
+      answers.findFailure(
+          key,
+          question,
+          note -> {
+            if (note.orElse(null) instanceof RunNote.Settled(Result paid)) {
+              share(paid);
+            } else {
+              take(stored, source);
+            }
+          });
+    } else {
+      take(stored, source);
+    }
+  }
+
+  private void passOver(@Nullable Stored stored) {
     if (stored != null) {
       outdatedBytes = stored.value().length;
       reader.outdated(place.namespace, stored);

@@ -13,13 +13,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.Deflater;
 
 /**
- * A blank picture, a blank page or silence, for a probe to carry in place of a row's attachment. A
- * probe without one would be answered by a model that takes no attachments, and the rows would get
- * the blame.
+ * The attachments of probes. A blank picture, a blank page or silence stands in for a row's
+ * attachment: a probe without one would be answered by a model that takes no attachments, and the
+ * rows would get the blame. Printed digits prove that a model sees what is attached.
  */
 public final class ProbeMedia {
   private static final int PIXELS = 64;
@@ -27,28 +28,6 @@ public final class ProbeMedia {
   private static final int SAMPLES_PER_SECOND = 48_000;
   private static final int WAV_BYTES_PER_SECOND = 2 * SAMPLES_PER_SECOND;
   private static final int WAV_HEADER_BYTES = 44;
-
-  private static final int DOT_PIXELS = 4;
-  private static final List<String> HOT =
-      """
-      ..#.#.###.###
-      ..#.#.#.#..#.
-      ..###.#.#..#.
-      ..#.#.#.#..#.
-      ..#.#.###..#.
-      """
-          .lines()
-          .toList();
-  private static final List<String> ICE =
-      """
-      ..###.###.###
-      ...#..#...#..
-      ...#..#...###
-      ...#..#...#..
-      ..###.###.###
-      """
-          .lines()
-          .toList();
 
   /** Of the shortest of each. Padding adds tokens only to a recording. */
   private static final Map<MediaType, MediaTokens> TOKENS =
@@ -65,23 +44,41 @@ public final class ProbeMedia {
   public static Attachment like(MediaType type, int bytes) {
     return switch (type) {
       case PNG, JPEG, GIF, WEBP ->
-          new Attachment(MediaType.PNG, png(bytes, new byte[PIXELS * (1 + PIXELS)]));
-      case PDF -> new Attachment(MediaType.PDF, pdf(bytes, ""));
+          new Attachment(
+              MediaType.PNG, png(bytes, PIXELS, PIXELS, new byte[PIXELS * (1 + PIXELS)]));
+      case PDF ->
+          new Attachment(
+              MediaType.PDF,
+              pdf(bytes, "/MediaBox[0 0 200 200]/Resources<<>>", List.of(stream("", ""))));
       case WAV, MP3 -> new Attachment(MediaType.WAV, wav(seconds(bytes)));
     };
   }
 
-  /** One of two pictures or pages that any model which gets them tells apart. */
-  public static Attachment oneOfTwo(MediaType type, boolean second) {
-    return type == MediaType.PDF
-        ? new Attachment(MediaType.PDF, pdf(0, wordOn(type, second)))
-        : new Attachment(MediaType.PNG, png(0, printed(second ? HOT : ICE)));
+  public static Attachment pictureOf(String digits) {
+    var picture = new DigitPicture(digits);
+    return new Attachment(MediaType.PNG, png(0, picture.width, DigitPicture.HEIGHT, picture.rows));
   }
 
-  /** What {@link #oneOfTwo} has printed on it. */
-  public static String wordOn(MediaType type, boolean second) {
-    return (type == MediaType.PDF ? List.of("APPLE", "RIVER") : List.of("ICE", "HOT"))
-        .get(second ? 1 : 0);
+  /** Like a scan, it has no text, so a gateway that passes on only a PDF's text shows nothing. */
+  public static Attachment pageOf(String digits) {
+    var picture = new DigitPicture(digits);
+    int width = picture.width;
+    int height = DigitPicture.HEIGHT;
+    String image =
+        stream(
+            "/Type/XObject/Subtype/Image/Width "
+                + width
+                + "/Height "
+                + height
+                + "/ColorSpace/DeviceGray/BitsPerComponent 8/Filter/FlateDecode"
+                + "/DecodeParms<</Predictor 15/Columns "
+                + width
+                + ">>",
+            new String(deflated(picture.rows), ISO_8859_1));
+    String drawing = stream("", "q " + width + " 0 0 " + height + " 0 0 cm /Digits Do Q");
+    String page =
+        "/MediaBox[0 0 " + width + " " + height + "]/Resources<</XObject<</Digits 5 0 R>>>>";
+    return new Attachment(MediaType.PDF, pdf(0, page, List.of(drawing, image)));
   }
 
   public static MediaTokens tokens(MediaType type, int bytes) {
@@ -92,33 +89,22 @@ public final class ProbeMedia {
     return Math.max(1, Math.ceilDiv(bytes, WAV_BYTES_PER_SECOND));
   }
 
-  /** Black on white. Each row starts with the number of its filter. */
-  private static byte[] printed(List<String> dots) {
-    byte[] rows = new byte[PIXELS * (1 + PIXELS)];
-    for (int y = 0; y < PIXELS; y++) {
-      int line = y / DOT_PIXELS - (PIXELS / DOT_PIXELS - dots.size()) / 2;
-      for (int x = 0; x < PIXELS; x++) {
-        boolean ink =
-            line >= 0 && line < dots.size() && dots.get(line).startsWith("#", x / DOT_PIXELS);
-        rows[y * (1 + PIXELS) + 1 + x] = (byte) (ink ? 0 : 0xFF);
-      }
+  private static byte[] deflated(byte[] rows) {
+    try (Deflater deflater = new Deflater()) {
+      byte[] packed = new byte[rows.length];
+      deflater.setInput(rows);
+      deflater.finish();
+      return Arrays.copyOf(packed, deflater.deflate(packed));
     }
-    return rows;
   }
 
   /** In 8-bit grey. Readers skip a chunk whose name starts in lower case. */
-  private static byte[] png(int padding, byte[] rows) {
-    byte[] pixels = new byte[rows.length];
-    try (Deflater deflater = new Deflater()) {
-      deflater.setInput(rows);
-      deflater.finish();
-      pixels = Arrays.copyOf(pixels, deflater.deflate(pixels));
-    }
+  private static byte[] png(int padding, int width, int height, byte[] rows) {
     return Bytes.concat(
         "\211PNG\r\n\032\n".getBytes(ISO_8859_1),
-        chunk("IHDR", ByteBuffer.allocate(13).putInt(PIXELS).putInt(PIXELS).put((byte) 8).array()),
+        chunk("IHDR", ByteBuffer.allocate(13).putInt(width).putInt(height).put((byte) 8).array()),
         chunk("paDd", new byte[padding]),
-        chunk("IDAT", pixels),
+        chunk("IDAT", deflated(rows)),
         chunk("IEND", new byte[0]));
   }
 
@@ -133,22 +119,38 @@ public final class ProbeMedia {
     return out.putInt((int) check.getValue()).array();
   }
 
-  private static byte[] pdf(int padding, String word) {
-    String text = "BT /F 40 Tf 20 90 Td (" + word + ") Tj ET";
+  private static String stream(String entries, String content) {
+    return "<<"
+        + entries
+        + "/Length "
+        + content.length()
+        + ">>\nstream\n"
+        + content
+        + "\nendstream";
+  }
+
+  /**
+   * @param page the entries of its one page
+   * @param streams the objects from number 4 on, of which the first is the page's content
+   */
+  private static byte[] pdf(int padding, String page, List<String> streams) {
     List<String> objects =
-        List.of(
-            "<</Type/Catalog/Pages 2 0 R>>",
-            "<</Type/Pages/Kids[3 0 R]/Count 1>>",
-            "<</Type/Page/Parent 2 0 R/MediaBox[0 0 200 200]/Contents 4 0 R"
-                + "/Resources<</Font<</F<</Type/Font/Subtype/Type1/BaseFont/Helvetica>>>>>>>>",
-            "<</Length " + text.length() + ">>\nstream\n" + text + "\nendstream");
+        Stream.concat(
+                Stream.of(
+                    "<</Type/Catalog/Pages 2 0 R>>",
+                    "<</Type/Pages/Kids[3 0 R]/Count 1>>",
+                    "<</Type/Page/Parent 2 0 R/Contents 4 0 R" + page + ">>"),
+                streams.stream())
+            .toList();
+    int size = objects.size() + 1;
     StringBuilder file = new StringBuilder("%PDF-1.4\n").repeat('\n', padding);
-    StringBuilder index = new StringBuilder("xref\n0 5\n0000000000 65535 f \n");
+    StringBuilder index = new StringBuilder("xref\n0 " + size + "\n0000000000 65535 f \n");
     for (int i = 0; i < objects.size(); i++) {
       index.append(String.format(Locale.ROOT, "%010d 00000 n \n", file.length()));
       file.append(i + 1).append(" 0 obj\n").append(objects.get(i)).append("\nendobj\n");
     }
-    String end = "trailer\n<</Size 5/Root 1 0 R>>\nstartxref\n" + file.length() + "\n%%EOF\n";
+    String end =
+        "trailer\n<</Size " + size + "/Root 1 0 R>>\nstartxref\n" + file.length() + "\n%%EOF\n";
     return file.append(index).append(end).toString().getBytes(ISO_8859_1);
   }
 

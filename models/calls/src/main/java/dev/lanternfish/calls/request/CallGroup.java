@@ -53,6 +53,9 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   /** Sets a probe's text apart from all others, so that no cache can answer it. */
   long nonce;
 
+  /** Whether it is a probe of a {@link SightProof}. */
+  boolean provesSight;
+
   long sentAt;
   long number;
   boolean flex;
@@ -139,6 +142,11 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   @Override
   public boolean isFlex() {
     return flex;
+  }
+
+  @Override
+  public boolean isBudgeted() {
+    return !provesSight;
   }
 
   @Override

@@ -11,7 +11,6 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Prompt;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongFunction;
 
 /** Chooses the calls that go together in one of a site's requests. */
 final class Packer {
@@ -60,14 +59,17 @@ final class Packer {
   CallGroup probe(Prompt prompt, int bytes, boolean atFullCap) {
     if (attachments.probeType() instanceof MediaType type) {
       int padding = Math.max(0, bytes - ProbeText.USUAL_BYTES);
-      return probe(
-          prompt,
-          new Input.Size(ProbeText.USUAL_BYTES, padding, ProbeMedia.tokens(type, padding), type),
-          atFullCap,
-          nonce ->
-              new CallGroup.Content(
-                  ProbeText.of(nonce, ProbeText.USUAL_BYTES),
-                  List.of(ProbeMedia.like(type, padding))));
+      var size =
+          new Input.Size(ProbeText.USUAL_BYTES, padding, ProbeMedia.tokens(type, padding), type);
+      CallGroup probe = probe(prompt, size, ProbeText.USUAL_BYTES + (long) padding, atFullCap);
+      probe.attached =
+          new CallGroup.Attached(
+              size,
+              () ->
+                  new CallGroup.Content(
+                      ProbeText.of(probe.nonce, ProbeText.USUAL_BYTES),
+                      List.of(ProbeMedia.like(type, padding))));
+      return probe;
     }
     int length = Math.max(bytes, ProbeText.USUAL_BYTES);
     int fullCap = prompt.fullCap(1, length);
@@ -79,22 +81,19 @@ final class Packer {
         List.of(), length, prompt, load, fullCap, SiteTally.Purpose.RETRY, listener);
   }
 
-  /** One with an attachment, whose content may depend on its nonce. */
-  CallGroup probe(
-      Prompt prompt, Input.Size size, boolean atFullCap, LongFunction<CallGroup.Content> content) {
+  /** It has no length, since it tests none. */
+  CallGroup probeOfSight(Prompt prompt, CallGroup.Attached digits) {
+    CallGroup probe = probe(prompt, digits.size(), 0, true);
+    probe.attached = digits;
+    probe.provesSight = true;
+    return probe;
+  }
+
+  private CallGroup probe(Prompt prompt, Input.Size size, long bytes, boolean atFullCap) {
     TokenLoad full = tokens.load(prompt, size);
     TokenLoad load = atFullCap ? full : full.cappedAt(prompt.leastCap(size.asTextBytes()));
-    var probe =
-        new CallGroup(
-            List.of(),
-            size.textBytes() + (long) size.attachedBytes(),
-            prompt,
-            load,
-            full.cap(),
-            SiteTally.Purpose.RETRY,
-            listener);
-    probe.attached = new CallGroup.Attached(size, () -> content.apply(probe.nonce));
-    return probe;
+    return new CallGroup(
+        List.of(), bytes, prompt, load, full.cap(), SiteTally.Purpose.RETRY, listener);
   }
 
   /** A call with attachments goes alone. */

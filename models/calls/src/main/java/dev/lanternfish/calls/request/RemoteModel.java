@@ -1,14 +1,12 @@
 package dev.lanternfish.calls.request;
 
 import com.google.common.cache.CacheBuilder;
-import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.Providers;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Provider;
-import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,11 +20,8 @@ public final class RemoteModel {
   final RefusalRun refusals = new RefusalRun();
   final Silence silence = new Silence();
 
-  /** Until when it is known to get attachments of a family, by its {@link SightCheck}. */
-  final Map<MediaType, Long> seesUntil = new EnumMap<>(MediaType.class);
-
-  /** The same by any check, which vouches only for replies that bill for their files. */
-  final Map<MediaType, Long> checkedUntil = new EnumMap<>(MediaType.class);
+  /** When each {@link SightProof} runs out. */
+  final Map<SightProof.Subject, Long> provenUntil = new HashMap<>();
 
   private final Provider provider = Providers.create();
   private final Map<List<Object>, Habits> habits = new HashMap<>();

@@ -9,7 +9,6 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
-import dev.lanternfish.gateway.provider.TokenUsage;
 import java.time.Duration;
 import java.util.BitSet;
 import java.util.List;
@@ -26,10 +25,7 @@ final class Replies {
 
     void billedFailure(Call call, Result.Failure failure);
 
-    /**
-     * @param accept gives the call its value
-     */
-    void gotValue(Call call, CallGroup group, TokenUsage usage, Runnable accept);
+    void gotValue(Call call);
 
     void probed(CallGroup probe, boolean gotValue);
   }
@@ -284,13 +280,8 @@ final class Replies {
           if (call.split != null) {
             call.split.answered();
           }
-          String servedBy = answered.servedBy(group.prompt().model());
-          int row = i;
-          route.gotValue(
-              call,
-              group,
-              answered.usage(),
-              () -> packs.accept(group, answered.results(), row, servedBy));
+          route.gotValue(call);
+          packs.accept(group, answered.results(), i, answered.servedBy(group.prompt().model()));
         }
         case Result.Failure failure -> route.billedFailure(call, failure);
       }

@@ -15,12 +15,12 @@ import dev.lanternfish.calls.spending.Health;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.attachment.Medium;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
-import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
@@ -70,7 +70,7 @@ final class RouteQueue
   private final FailureAttribution attribution;
   private final CheckedPacks packs;
   private final Packer packer;
-  private final SightCheck sight;
+  private final SightProof sight;
   private final ProbeTiming<RouteQueue> probeTiming;
   private final RowChoice<RouteQueue> rows;
   private final Replies replies;
@@ -103,7 +103,7 @@ final class RouteQueue
     packs = new CheckedPacks(site, remote);
     packer =
         new Packer(model, remote, tokens, packs, site.account(), sender, site.attachments(), this);
-    sight = new SightCheck(model, remote, packer, site);
+    sight = new SightProof(model, remote, packer, sender, site);
     probes = new Probes(model, remote, packer, site.loop().random());
     probeTiming =
         new ProbeTiming<>(
@@ -184,7 +184,7 @@ final class RouteQueue
   }
 
   boolean isIdle() {
-    return open.isEmpty() && !calls.anyWaiting() && billedFailures.isEmpty() && sight.isEmpty();
+    return open.isEmpty() && !calls.anyWaiting() && billedFailures.isEmpty();
   }
 
   /** The open requests that are worth hanging up on, since others wait for their slots. */
@@ -203,7 +203,6 @@ final class RouteQueue
   @Override
   public void forget(Call call) {
     attribution.forget(call);
-    sight.forget(call);
     billedFailures.forget(call);
   }
 
@@ -308,18 +307,12 @@ final class RouteQueue
   }
 
   @Override
-  public void gotValue(Call call, CallGroup group, TokenUsage usage, Runnable accept) {
+  public void gotValue(Call call) {
     if (call.unconfirmed != null) {
       siblings.overturned(call.unconfirmed);
     }
     if (call.flexTriesLeft == 0) {
       flexBackoff.standardDidBetter(site.loop().nanos());
-    }
-    if (!sight.doubts(group, usage)) {
-      accept.run();
-    } else if (call.state == Call.State.SENT) {
-      setAside(call);
-      sight.hold(call, group, usage, accept);
     }
   }
 
@@ -401,7 +394,7 @@ final class RouteQueue
 
   @Override
   public boolean rowsWait() {
-    return calls.anyWaiting() || !sight.isEmpty() || (inUse && site.calls().anyWaiting());
+    return calls.anyWaiting() || (inUse && site.calls().anyWaiting());
   }
 
   /** Its own retries, or else the shared calls if it may take the first. */
@@ -427,7 +420,12 @@ final class RouteQueue
   }
 
   boolean isProbeDue(long now) {
-    return probeTiming.isDue(now) || sight.isProbeDue(now);
+    if (sight.unproven(now) == null) {
+      return probeTiming.isDue(now);
+    }
+    // Until the proof, every probe is one of sight. An answer to another would hide its outage.
+    boolean rowsAwaitProof = inUse && backlog() > 0 && monitor.breaker.mayProbe(now);
+    return sight.mayProbe(now) && (rowsAwaitProof || probeTiming.isDue(now));
   }
 
   @Override
@@ -465,18 +463,15 @@ final class RouteQueue
     if (now - lastSentAt < SLOW_PACE && isShutOut(now)) {
       return null;
     }
+    if (sight.unproven(now) instanceof Medium medium) {
+      return isProbeDue(now) ? probeOfSight(medium, heaviest) : null;
+    }
     boolean flex = usesFlex() && !flexBackoff.isGivenUp(now);
     if (isProbeDue(now)) {
       int bytes = monitor.breaker.isOpen() ? 0 : attribution.controlBytes(now);
-      CallGroup probe =
-          sight.isProbeDue(now) && !sight.needsControl()
-              ? sight.nextProbe(flex)
-              : probes.next(bytes, site.standing().awaitsValue());
+      CallGroup probe = probes.next(bytes, site.standing().awaitsValue());
       if (sender.weight(probe.load()) <= heaviest) {
         return probe;
-      }
-      if (sight.isProbeDue(now)) {
-        site.loop().execute(sight::skipRoutine);
       }
     }
     boolean paused =
@@ -486,6 +481,17 @@ final class RouteQueue
       group.flex = flex && group.calls.stream().allMatch(call -> call.flexTriesLeft > 0);
     }
     return group;
+  }
+
+  private @Nullable CallGroup probeOfSight(Medium medium, long heaviest) {
+    CallGroup probe = sight.probe(medium);
+    long weight = sender.weight(probe.load());
+    if (weight > heaviest) {
+      monitor.tooHeavy(weight);
+      return null;
+    }
+    monitor.fits();
+    return probe;
   }
 
   private boolean usesFlex() {
@@ -504,15 +510,6 @@ final class RouteQueue
     }
     if (!billedFailures.isEmpty()) {
       billedFailures.held().forEach(this::seekSecondOpinion);
-    }
-    if (!sight.isEmpty() && !inUse) {
-      sight.giveUp(this::requeue);
-    }
-    sight.skipRoutineIfUnanswered(now);
-    if (!sight.isEmpty()
-        && trouble(now) instanceof Health.Trouble trouble
-        && trouble.kind() != Health.Kind.THROTTLED) {
-      sight.skipRoutine();
     }
     attribution.heldForLength().forEach(call -> siblings.passOn(call, this));
     if (!inUse) {
@@ -554,7 +551,7 @@ final class RouteQueue
     silence.sent(now);
     attribution.sent(group, now);
     probeTiming.sent(group, now);
-    sight.sent(group);
+    sight.sent(group, now);
     for (Call call : group.calls) {
       site.stragglers().endReplacement(call);
       site.attachments().release(call);
@@ -579,6 +576,9 @@ final class RouteQueue
     } else {
       remote.refusals.taken(group.sentAt);
     }
+    if (group.provesSight && outcome instanceof Outcome.Answered reply) {
+      sight.answered(group, reply, now);
+    }
     // A replacement has no rival to beat, only the time after which it would straggle too.
     closeOut(
         group,
@@ -586,18 +586,17 @@ final class RouteQueue
         answered && now - group.sentAt < tally().hedgeAfterNanos());
     if (group.isInherited()) {
       Replies.inherited(group, outcome);
-    } else if (sight.owns(group)) {
-      boolean counts = answered || !sight.isOnlyRoutine();
-      sight.replied(outcome);
-      if (counts) {
-        replies.ended(group, outcome, now);
-      }
+    } else if (group.provesSight && answered) {
+      // It says nothing of the site's own question, so it is no evidence against a row.
+      monitor.replied(group, now);
+      wake();
+    } else if (group.provesSight) {
+      replies.ended(group, outcome, now);
     } else {
       adoptIdle(group);
       probes.ended(group, outcome);
       if (outcome instanceof Outcome.Answered results) {
         billedFailures.observe(group, results);
-        sight.anotherWasAnswered();
         site.attachments().answered(group);
       }
       replies.ended(group, outcome, now);
@@ -616,7 +615,7 @@ final class RouteQueue
   @Override
   public void lost(CallGroup group, String cause, long now) {
     closeOut(group, false, false);
-    if (!group.isInherited() && !(sight.owns(group) && sight.isOnlyRoutine())) {
+    if (!group.isInherited()) {
       adoptIdle(group);
       replies.lost(group, cause, now);
     }

@@ -9,17 +9,22 @@ import dev.lanternfish.calls.input.Input;
 import dev.lanternfish.calls.input.InputReader;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.attachment.MediaType;
+import dev.lanternfish.core.attachment.Medium;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Gateway;
+import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Route;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.Collection;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,7 +55,7 @@ final class SiteAttachments {
 
     void unsendable(Call call, Result.Failure failure);
 
-    /** A location, or this node's disk, cannot be read. */
+    /** A location or this node's disk cannot be read, or the model may be sent no recording. */
     void failed(SqlException error);
   }
 
@@ -73,10 +78,12 @@ final class SiteAttachments {
   }
 
   private final boolean used;
+  private final Model model;
   private final InputReader inputs;
   private final Loop loop;
   private final Listener listener;
   private final Map<Call, Read> reads = new LinkedHashMap<>();
+  private final Set<Medium> unvouched = EnumSet.noneOf(Medium.class);
   private boolean diskFailed;
   private boolean takesRecordings;
   private @Nullable MediaType latestType;
@@ -87,6 +94,7 @@ final class SiteAttachments {
 
   SiteAttachments(CallSite site, InputReader inputs, Loop loop, Listener listener) {
     used = site.attachments();
+    model = site.model();
     this.inputs = inputs;
     this.loop = loop;
     this.listener = listener;
@@ -108,8 +116,32 @@ final class SiteAttachments {
       }
       call.attached = usable.size();
       latestType = call.attached.firstType();
+      usable.parts().forEach(part -> note(part.type().medium()));
     }
     return input instanceof Input.Unusable unusable ? unusable.failure() : null;
+  }
+
+  private void note(Medium medium) {
+    if (model.kind() == Model.Kind.CHAT
+        && !model.vouchedFor().contains(medium)
+        && unvouched.add(medium)
+        && medium == Medium.AUDIO) {
+      loop.execute(() -> listener.failed(recordingsRefused()));
+    }
+  }
+
+  private SqlException recordingsRefused() {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        ("nothing proves that model \"%s\" hears recordings; ask about their ai_transcribe"
+                + " instead, or have an administrator who knows that it does set the model's"
+                + " vouch_for = 'audio'")
+            .formatted(model.name()));
+  }
+
+  /** The media of the calls so far that the model's {@code vouch_for} does not name. */
+  Set<Medium> unvouched() {
+    return unvouched;
   }
 
   private @Nullable Input inputOf(Call call) {

@@ -53,6 +53,10 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
   private final long sentAt;
   private @Nullable Payer payer;
   private @Nullable Advance advance;
+
+  /** The statement for which a request that is not budgeted was sent. */
+  private @Nullable Account sponsor;
+
   private Runnable hangUp = () -> {};
   private boolean arrived;
 
@@ -80,8 +84,12 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
   }
 
   void send(Account account, SiteTally site, Transmitter transmitter, Post post) {
-    account.send(site, request.purpose(), reserved);
-    payer = new Payer(account, site);
+    if (request.isBudgeted()) {
+      account.send(site, request.purpose(), reserved);
+      payer = new Payer(account, site);
+    } else {
+      sponsor = account;
+    }
     request.sent(this, sentAt);
     hangUp = transmitter.send(post, request.isIsolated(), this);
   }
@@ -205,6 +213,9 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
     } else if (advance != null) {
       advance.account().correct(model(), advance.bill(), bill);
       advance = null;
+    } else if (sponsor != null) {
+      sponsor.addToDay(model(), bill);
+      sponsor = null;
     }
   }
 

@@ -19,6 +19,9 @@ public interface Request {
   /** Whether it asks for the flex tier. */
   boolean isFlex();
 
+  /** False if it is charged only to the day's usage, and not to its statement. */
+  boolean isBudgeted();
+
   /** Whether its rows have another request open, and so can do without it. */
   boolean isOptional();
 

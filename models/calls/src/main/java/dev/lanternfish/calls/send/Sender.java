@@ -126,6 +126,11 @@ public final class Sender {
     return load.weight(permits.tokenCounting());
   }
 
+  /** Where its requests go now. */
+  public Gateway endpoint() {
+    return gateway.endpoint();
+  }
+
   /** Why nothing can be sent. */
   public Health.@Nullable Trouble trouble() {
     return reachability.trouble();
@@ -273,7 +278,11 @@ public final class Sender {
     if (account.awaitsReplies(source.tally(), model)) {
       return Step.SKIP_SOURCE;
     }
-    Amount worstCase = request.load().worstCase(model, source.tally().excessTokens());
+    // What is not budgeted reserves nothing, but is of no use to a statement that can buy no row.
+    Amount worstCase =
+        request.isBudgeted()
+            ? request.load().worstCase(model, source.tally().excessTokens())
+            : new Amount(1, 1, model.prices().mostCost(1, 1));
     if (!account.covers(worstCase)) {
       if (!request.isOptional()) {
         account.need(worstCase);

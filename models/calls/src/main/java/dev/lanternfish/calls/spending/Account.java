@@ -111,11 +111,6 @@ public final class Account {
     return underLimit;
   }
 
-  /** Whether no LIMIT, budget or daily limit counts the statement's calls. */
-  public boolean isUnbounded() {
-    return !underLimit && ceiling == null;
-  }
-
   /** Whether any cost limit binds the statement. */
   public boolean isCostLimited() {
     return costLimited;
@@ -193,6 +188,12 @@ public final class Account {
     if (!more.equals(CallStats.ZERO)) {
       corrections.accept(new Reports.Correction(statement, model.name(), more));
     }
+  }
+
+  /** Counts a request in the day's usage alone, so that it takes nothing from the budget. */
+  public void addToDay(Model model, Bill bill) {
+    var used = new CallStats(1, 0, 0, 0, 0, bill.inputTokens(), bill.outputTokens(), bill.cost());
+    corrections.accept(new Reports.Correction(statement, model.name(), used));
   }
 
   long id() {

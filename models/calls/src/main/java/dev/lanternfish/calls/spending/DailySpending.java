@@ -71,7 +71,10 @@ public interface DailySpending {
   /** Counts what the statement has used since the last time. */
   void add(StatementContext statement, String model, CallStats more);
 
-  /** Counts what a reply showed beyond the estimate that the statement ended with. */
+  /**
+   * Counts what is in none of the statement's reports: a probe of sight, or what a reply showed
+   * beyond the estimate that the statement ended with.
+   */
   default void correct(StatementContext statement, String model, CallStats more) {
     add(statement, model, more);
   }

@@ -6,12 +6,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.primitives.Bytes;
 import dev.lanternfish.core.attachment.Attachment;
 import dev.lanternfish.core.attachment.MediaType;
+import dev.lanternfish.fakemodel.Media;
 import java.awt.image.BufferedImage;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Random;
 import java.util.zip.DeflaterOutputStream;
 import javax.imageio.ImageIO;
@@ -36,13 +37,16 @@ class MediaTokensTest {
   }
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void aPictureThatTestsSightIsNotBlank(boolean second) throws IOException {
-    byte[] file = ProbeMedia.oneOfTwo(MediaType.PNG, second).content();
-    BufferedImage picture = ImageIO.read(new ByteArrayInputStream(file));
-    int side = picture.getWidth();
-    assertThat(Arrays.stream(picture.getRGB(0, 0, side, side, null, 0, side)).distinct())
-        .hasSize(2);
+  @ValueSource(strings = {"102345", "678909", "111111", "888888"})
+  void theDigitsOfAProbeCanBeReadFromItsPixelsAlone(String digits) throws IOException {
+    Attachment picture = ProbeMedia.pictureOf(digits);
+    assertThat(ImageIO.read(new ByteArrayInputStream(picture.content())).getWidth()).isEqualTo(400);
+    for (Attachment file : List.of(picture, ProbeMedia.pageOf(digits))) {
+      assertThat(new Media(file.type(), file.content()).digits()).contains(digits);
+      assertThat(new String(file.content(), UTF_8)).doesNotContain(digits);
+      assertThat(MediaTokens.of(file.type(), file.content()))
+          .isEqualTo(ProbeMedia.tokens(file.type(), 0));
+    }
   }
 
   @Test

@@ -8,6 +8,10 @@ import dev.lanternfish.calls.outcomes.OutcomeSeries;
 import dev.lanternfish.calls.outcomes.StatementOutcomes;
 import dev.lanternfish.calls.spending.Ledgers;
 import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.core.attachment.AttachmentSource;
+import dev.lanternfish.core.attachment.MediaType;
+import dev.lanternfish.core.attachment.Medium;
+import dev.lanternfish.core.attachment.RowInput;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
@@ -21,6 +25,8 @@ import dev.lanternfish.core.model.Prices;
 import dev.lanternfish.core.model.Route;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.statement.Workload;
+import dev.lanternfish.fakemodel.Media;
+import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import java.time.Duration;
 import java.time.Instant;
@@ -33,6 +39,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +62,12 @@ final class Run {
   ModelFunction function = ModelFunction.SUMMARIZE;
   List<String> arguments = List.of();
   int packRows = 1;
+  @Nullable String thoughtEnd;
+  List<Medium> vouchedFor = List.of();
+
+  /** The types of the files that go with each text. Null makes a site without attachments. */
+  @Nullable Function<String, List<MediaType>> attachments;
+
   ModelSettings.Cache cache = ModelSettings.Cache.ON;
   Model.@Nullable Cache view;
   int maxOutputTokens;
@@ -170,8 +183,8 @@ final class Run {
             packRows,
             Model.StructuredOutput.SCHEMA,
             true,
-            null,
-            List.of(),
+            thoughtEnd,
+            vouchedFor,
             reuseAnswers,
             sharing,
             Duration.ofDays(30),
@@ -270,7 +283,7 @@ final class Run {
   }
 
   CallSite site(int id) {
-    return new CallSite(id, function, model);
+    return new CallSite(id, function, model).withAttachments(attachments != null);
   }
 
   CallStats stats() {
@@ -336,7 +349,7 @@ final class Run {
       var asked =
           caller.ask(
               site(row % sites),
-              Stream.concat(Stream.<Object>of(Slices.utf8Slice(text)), arguments.stream()).toList(),
+              Stream.concat(Stream.<Object>of(input(text)), arguments.stream()).toList(),
               row);
       asks.add(asked);
       StatementOutcomes.Epoch askedIn = epoch;
@@ -353,6 +366,15 @@ final class Run {
     if (answered == texts.size() && extra.isDone()) {
       end(null);
     }
+  }
+
+  private Slice input(String text) {
+    List<MediaType> types = attachments == null ? List.of() : attachments.apply(text);
+    return RowInput.encode(
+        text,
+        types.stream()
+            .map(type -> new AttachmentSource.Inline(Media.sample(type, text)).encode())
+            .toList());
   }
 
   private void took(String text, Answer answer, @Nullable Throwable failure) {

@@ -6,6 +6,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.calls.send.Transmitter;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.attachment.MediaType;
+import dev.lanternfish.core.attachment.Medium;
+import dev.lanternfish.fakemodel.Media;
 import dev.lanternfish.gateway.http.Exchange;
 import dev.lanternfish.gateway.http.GatewayClient;
 import dev.lanternfish.gateway.http.Post;
@@ -14,17 +17,21 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -45,6 +52,7 @@ final class Service {
     final int cap;
     final long at;
     String instruction = "";
+    List<Media> media = List.of();
     long inputTokens;
     long outputTokens;
     int status = 200;
@@ -66,6 +74,10 @@ final class Service {
 
     boolean isProbe() {
       return texts.getFirst().matches("Reply with OK\\. #\\p{XDigit}{10}.*");
+    }
+
+    boolean isProbeOfSight() {
+      return texts.getFirst().startsWith("Which six digits");
     }
 
     int bytes() {
@@ -98,6 +110,17 @@ final class Service {
 
   /** What the model writes before each answer. */
   String thought = "";
+
+  /** What it writes about a single text, if not its usual answer. */
+  Function<Arrival, @Nullable String> writes = _ -> null;
+
+  /** The attachments that do not reach the model. */
+  Set<Medium> drops = Set.of();
+
+  /** What it adds to the input tokens of each reply. */
+  int extraTokens;
+
+  boolean reportsUsage = true;
 
   /** What it adds to each answer to a single text, so that later answers can differ. */
   String suffix = "";
@@ -187,10 +210,28 @@ final class Service {
 
   /** A request that is not packed has only its text. */
   private static List<String> fieldOfRows(JsonNode request, String field) {
-    String text = request.get("messages").findValuesAsText("content").getLast();
+    JsonNode content = request.get("messages").findValues("content").getLast();
+    String text = content.isArray() ? content.findValue("text").asText() : content.asText();
     return text.startsWith("{\"rows\"")
         ? Json.read(text.getBytes(UTF_8), JsonNode.class).findValuesAsText(field)
         : List.of(text);
+  }
+
+  private static List<Media> mediaOf(JsonNode request) {
+    return Stream.of("url", "file_data", "data")
+        .flatMap(field -> request.findValuesAsText(field).stream())
+        .map(data -> Base64.getDecoder().decode(data.substring(data.indexOf(',') + 1)))
+        .map(file -> new Media(MediaType.of(file).orElseThrow(), file))
+        .toList();
+  }
+
+  private String answerAbout(Arrival arrival, String asked) {
+    return arrival.media.stream()
+        .filter(media -> !drops.contains(media.type().medium()))
+        .flatMap(media -> media.digits().stream())
+        .findAny()
+        .or(() -> Optional.ofNullable(writes.apply(arrival)))
+        .orElse(answerTo(asked));
   }
 
   private Map<String, Object> embeddings(Arrival arrival) {
@@ -226,7 +267,7 @@ final class Service {
     String content =
         texts.size() > 1
             ? new String(Json.write(Map.of("answers", rows)), UTF_8)
-            : answerTo(asked) + suffix + (neverRepeats ? " #" + arrivals.size() : "");
+            : answerAbout(arrival, asked) + suffix + (neverRepeats ? " #" + arrivals.size() : "");
     Object message =
         texts.stream()
                 .anyMatch(
@@ -252,14 +293,17 @@ final class Service {
                 .mapToLong(String::length)
                 .sum();
     arrival.inputTokens =
-        (long) Math.ceil(bytes * tokensPerByte.applyAsDouble(arrival.texts.getFirst()));
+        extraTokens
+            + (long) Math.ceil(bytes * tokensPerByte.applyAsDouble(arrival.texts.getFirst()));
     Map<String, Object> body =
         new HashMap<>(
             request.has("input") ? embeddings(arrival) : chat(arrival, fieldOfRows(request, "id")));
     body.put("model", servedBy);
-    body.put(
-        "usage",
-        Map.of("prompt_tokens", arrival.inputTokens, "completion_tokens", arrival.outputTokens));
+    if (reportsUsage) {
+      body.put(
+          "usage",
+          Map.of("prompt_tokens", arrival.inputTokens, "completion_tokens", arrival.outputTokens));
+    }
     return Json.write(body);
   }
 
@@ -290,6 +334,7 @@ final class Service {
       var arrival =
           new Arrival(worker, textsOf(request), request.path("max_tokens").asInt(), time.now());
       arrival.instruction = request.at("/messages/0/content").asText();
+      arrival.media = mediaOf(request);
       arrivals.add(arrival);
       arrival.status = statusOf(arrival);
       byte[] body =

@@ -3,9 +3,11 @@ package dev.lanternfish.gateway.api;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.AnswerShape;
+import dev.lanternfish.core.model.ThoughtEnd;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.HashMap;
@@ -19,12 +21,14 @@ final class ChatAnswers {
   private static final int LONGEST_KNOWN = 100;
   private static final String FENCE = "```";
 
+  private record Known(Result result, boolean isJson) {}
+
   private final AnswerShape.Written shape;
   private final boolean wrapped;
   private final String capName;
 
   /** A model words each label in the same few ways, and each of those is parsed once. */
-  private final Map<String, Result> known = new HashMap<>();
+  private final Map<String, Known> known = new HashMap<>();
 
   ChatAnswers(AnswerShape.Written shape, boolean capRequested) {
     this.shape = shape;
@@ -32,17 +36,33 @@ final class ChatAnswers {
     capName = capRequested ? "max_tokens" : "the model's max_output_tokens";
   }
 
-  Outcome read(Completion completion, int rows) {
+  /** Whether a reply about so many rows is the JSON that was asked for, and so has no thought. */
+  boolean isWhole(String content, int rows) {
+    return !isProse(rows)
+        && (known.get(content) instanceof Known seen
+            ? seen.isJson()
+            : !strictJson(content).isMissingNode());
+  }
+
+  private boolean isProse(int rows) {
+    return rows == 1 && shape instanceof AnswerShape.Text;
+  }
+
+  /**
+   * @param thoughtEnds for each row, as if it had been asked about alone
+   */
+  Outcome read(Completion completion, List<ThoughtEnd> thoughtEnds) {
+    int rows = thoughtEnds.size();
     if (completion.ending() == Completion.Ending.BROKEN) {
       return new Outcome.Transient("the gateway broke the answer off", completion.usage());
     }
-    boolean prose = rows == 1 && shape instanceof AnswerShape.Text;
-    Result failure = failure(completion, prose);
+    boolean prose = isProse(rows);
+    Result failure = failure(completion, prose, thoughtEnds.getFirst());
     List<Result> results;
     if (rows == 1) {
       results = List.of(failure == null ? single(completion.content(), prose) : failure);
     } else {
-      results = failure == null ? unpack(json(completion.content()), rows) : null;
+      results = failure == null ? unpack(json(completion.content()), thoughtEnds) : null;
     }
     return results == null
         ? new Outcome.BadPack(completion.usage())
@@ -50,15 +70,16 @@ final class ChatAnswers {
   }
 
   /** JSON proves itself whole by parsing. Prose cannot. */
-  private @Nullable Result failure(Completion completion, boolean prose) {
+  private @Nullable Result failure(Completion completion, boolean prose, ThoughtEnd thoughtEnd) {
     return switch (completion.ending()) {
       case FILTERED -> new Result.Failure(Reason.FILTERED, "the gateway filtered the answer");
       case REFUSED -> new Result.Failure(Reason.REFUSED, "the model refused to answer");
       case TOOL_CALL -> new Result.Failure(Reason.OFF_SCHEMA, "the model called a tool");
+      case UNCLEAR_THOUGHT -> new Result.Failure(Reason.OFF_SCHEMA, thoughtEnd.complaint());
       case CUT_OFF, BROKEN -> cutOff();
       case AT_CAP -> prose || json(completion.content()).isTextual() ? cutOff() : null;
       case UNKNOWN ->
-          prose || !isJson(completion.content())
+          prose || !strictJson(completion.content()).isContainerNode()
               ? new Result.Failure(
                   Reason.CUT_OFF,
                   "the model stopped for a reason that does not mean a whole answer")
@@ -81,7 +102,10 @@ final class ChatAnswers {
     if (known.size() == MOST_KNOWN) {
       known.clear();
     }
-    return known.computeIfAbsent(content, _ -> parse(content, prose));
+    return known
+        .computeIfAbsent(
+            content, _ -> new Known(parse(content, prose), !strictJson(content).isMissingNode()))
+        .result();
   }
 
   private Result parse(String content, boolean prose) {
@@ -92,8 +116,9 @@ final class ChatAnswers {
         : new Result.Value(value);
   }
 
-  /** Null unless every id is answered exactly once and within the schema. */
-  private @Nullable List<Result> unpack(JsonNode content, int rows) {
+  /** Null unless every id is answered exactly once, within the schema and with no thought. */
+  private @Nullable List<Result> unpack(JsonNode content, List<ThoughtEnd> thoughtEnds) {
+    int rows = thoughtEnds.size();
     JsonNode answers = content.path("answers");
     if (!answers.isArray() || answers.size() != rows) {
       return null;
@@ -102,7 +127,12 @@ final class ChatAnswers {
     for (JsonNode row : answers) {
       int id = RowIds.position(row.path("id").asText());
       byte[] value = shape.encode(row.path("answer"));
-      if (value == null || id < 0 || id >= rows || results[id] != null) {
+      if (value == null
+          || id < 0
+          || id >= rows
+          || results[id] != null
+          || (shape instanceof AnswerShape.Text
+              && !thoughtEnds.get(id).admits((String) shape.decode(value)))) {
         return null;
       }
       results[id] = new Result.Value(value);
@@ -110,13 +140,12 @@ final class ChatAnswers {
     return List.of(results);
   }
 
-  /** Whether it is an object or an array, bare or in a fence, with nothing before it. */
-  static boolean isJson(String content) {
+  /** The JSON that is all of the content, bare or in a fence. Otherwise a missing node. */
+  private static JsonNode strictJson(String content) {
     String text = content.strip();
-    return (text.startsWith(FENCE) && text.endsWith(FENCE)
-            ? json(text)
-            : Bodies.parse(text.getBytes(UTF_8)))
-        .isContainerNode();
+    return text.startsWith(FENCE) && text.endsWith(FENCE)
+        ? fenced(text)
+        : Bodies.parse(text.getBytes(UTF_8));
   }
 
   /** The JSON that is the content, or its one fenced block. Anything else is a bare text. */
@@ -125,13 +154,17 @@ final class ChatAnswers {
     if (!whole.isMissingNode()) {
       return whole;
     }
+    JsonNode fenced = fenced(content);
+    return fenced.isMissingNode() ? TextNode.valueOf(content) : fenced;
+  }
+
+  private static JsonNode fenced(String content) {
     int open = content.indexOf(FENCE);
     int close = content.lastIndexOf(FENCE);
     if (close < open + FENCE.length()) {
-      return TextNode.valueOf(content);
+      return MissingNode.getInstance();
     }
     String block = content.substring(open + FENCE.length(), close).replaceFirst("^(?i:json)", "");
-    JsonNode fenced = Bodies.parse(block.getBytes(UTF_8));
-    return fenced.isMissingNode() ? TextNode.valueOf(content) : fenced;
+    return Bodies.parse(block.getBytes(UTF_8));
   }
 }

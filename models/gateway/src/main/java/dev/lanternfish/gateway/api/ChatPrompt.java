@@ -6,7 +6,7 @@ import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
-import dev.lanternfish.core.model.Thoughts;
+import dev.lanternfish.core.model.ThoughtEnd;
 import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.api.ChatApi.Caching;
 import dev.lanternfish.gateway.http.Post;
@@ -17,9 +17,9 @@ import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Writes chat requests, and adapts them to the model. Texts are never decoded. */
@@ -166,8 +166,7 @@ final class ChatPrompt implements Prompt {
     ChatApi.Request request = request(texts.size(), cap, tier);
     return new Encoded(
         post(request, texts.size() > 1 ? pack(request, texts) : template(request).fill(texts)),
-        new Sent(
-            request, tier, texts.size(), inputTokens(texts.size(), textBytes), thoughts(texts)));
+        new Sent(request, tier, texts, inputTokens(texts.size(), textBytes)));
   }
 
   @Override
@@ -176,7 +175,7 @@ final class ChatPrompt implements Prompt {
     ChatApi.Request request = request(1, cap, tier);
     return new Encoded(
         post(request, template(request).replaceString(Messages.parts(api, text, attachments))),
-        new Sent(request, tier, 1, inputTokens, thoughts(List.of(text))));
+        new Sent(request, tier, List.of(text), inputTokens));
   }
 
   private ChatApi.Request request(int rows, int cap, Tier tier) {
@@ -212,13 +211,6 @@ final class ChatPrompt implements Prompt {
     return template(request).fill(packTemplate, texts);
   }
 
-  /** What takes the model's thoughts out of a reply. Any answer but prose is JSON. */
-  private UnaryOperator<String> thoughts(List<byte[]> texts) {
-    return texts.size() == 1 && shape instanceof AnswerShape.Text
-        ? Thoughts.inAnswerTo(question, texts.getFirst())::without
-        : content -> Thoughts.before(ChatAnswers::isJson, content);
-  }
-
   private static void rows(JsonGenerator json, List<byte[]> texts) throws IOException {
     json.writeArrayFieldStart("rows");
     for (int id = 0; id < texts.size(); id++) {
@@ -250,20 +242,20 @@ final class ChatPrompt implements Prompt {
     private final boolean flex;
     private final boolean hasCacheMarks;
     private final long inputTokens;
-    private final UnaryOperator<String> thoughts;
+    private final ThoughtEnd thoughtEnd;
+    private final List<ThoughtEnd> thoughtEndOfRows;
     private final Wording wording;
     private final boolean shapeOmitted;
     private final boolean newCapField = dialect.wantsMaxCompletionTokens;
     private final boolean roomToReason = dialect.reasons || namedCap() > 0;
 
-    Sent(
-        ChatApi.Request request,
-        Tier tier,
-        int rows,
-        long inputTokens,
-        UnaryOperator<String> thoughts) {
-      this.thoughts = thoughts;
-      this.rows = rows;
+    Sent(ChatApi.Request request, Tier tier, List<byte[]> texts, long inputTokens) {
+      rows = texts.size();
+      thoughtEnd = ThoughtEnd.of(model, question, texts);
+      thoughtEndOfRows =
+          rows > 1 && shape instanceof AnswerShape.Text
+              ? texts.stream().map(text -> ThoughtEnd.of(model, question, List.of(text))).toList()
+              : Collections.nCopies(rows, thoughtEnd);
       this.tier = tier;
       cap = request.cap();
       flex = request.flex();
@@ -279,13 +271,14 @@ final class ChatPrompt implements Prompt {
       if (written == null) {
         return refused(new Refusal(model, reply, Bodies.parse(reply.body())));
       }
-      Completion completion = written.cleaned(thoughts, cap, tier);
+      Completion completion =
+          written.cleaned(thoughtEnd, content -> answers.isWhole(content, rows), cap, tier);
       dialect.reportsCacheWrites |= completion.usage().cacheWriteTokens() > 0;
       if (completion.ranOutReasoning() && !roomToReason) {
         dialect.reasons = true;
         return new Outcome.Reworded(completion.usage());
       }
-      Outcome outcome = answers.read(completion, rows);
+      Outcome outcome = answers.read(completion, thoughtEndOfRows);
       boolean tellsOfSchema = rows == 1 && (shapeOmitted || terse != null);
       return tellsOfSchema && outcome instanceof Outcome.Answered answered
           ? judgeSchema(answered, completion.content().stripLeading())

@@ -1,10 +1,12 @@
 package dev.lanternfish.gateway.api;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import dev.lanternfish.core.model.ThoughtEnd;
 import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.Locale;
-import java.util.function.UnaryOperator;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
 /**
@@ -32,6 +34,8 @@ record Completion(
     FILTERED,
     REFUSED,
     TOOL_CALL,
+    /** Whole, but its answer cannot be told from a thought. */
+    UNCLEAR_THOUGHT,
     /** The server gave up, through no fault of the input. */
     BROKEN
   }
@@ -48,19 +52,28 @@ record Completion(
   private static final Pattern ERROR =
       Pattern.compile("error|abort|cancel|fail|time_?out|insufficient|malformed|interrupt");
 
-  /** With only the answer as its content, and the ending that this shows. */
-  Completion cleaned(UnaryOperator<String> dropThoughts, int cap, Tier asked) {
-    String answer = dropThoughts.apply(content);
+  /**
+   * With only the answer as its content, and the ending that this shows.
+   *
+   * @param isWhole whether a text proves by its form that it holds no thought
+   */
+  Completion cleaned(ThoughtEnd thoughtEnd, Predicate<String> isWhole, int cap, Tier asked) {
+    Optional<String> found =
+        content.isBlank() ? Optional.of(content) : thoughtEnd.answerIn(content, isWhole);
+    String answer = found.orElse(content);
+    boolean finished = ending == Ending.WHOLE || ending == Ending.UNSAID;
     Ending shown = ending;
     if (ending == Ending.UNSAID && answer.isBlank()) {
       shown = Ending.BROKEN;
-    } else if ((ending == Ending.WHOLE || ending == Ending.UNSAID) && writtenTokens == cap) {
-      shown = Ending.AT_CAP;
+    } else if (finished && writtenTokens == cap) {
+      shown = found.isPresent() ? Ending.AT_CAP : Ending.CUT_OFF;
+    } else if (finished && found.isEmpty()) {
+      shown = Ending.UNCLEAR_THOUGHT;
     }
     return new Completion(
         answer,
         shown,
-        reasoned || answer.length() < content.length(),
+        reasoned || thoughtEnd.startsWithThought(content),
         writtenTokens,
         asked == Tier.BATCH ? usage.in(asked) : usage,
         servedBy);

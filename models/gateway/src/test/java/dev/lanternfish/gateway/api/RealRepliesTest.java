@@ -8,13 +8,11 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.attachment.Attachment;
 import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.model.ModelFunction;
-import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.TokenUsage;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
@@ -41,19 +39,19 @@ class RealRepliesTest extends ProviderFixture {
           'Late.'                                                            ; 'stop_sequence' ; Late.
           'Late.'                                                            ; null            ; Late.
           '<think>hmm</think>\\n\\nLate.'                                    ; 'stop'          ; Late.
-          ' <thinking>a</thinking><thinking>b</thinking>Late.'               ; 'stop'          ; Late.
-          'hmm\\n</think>\\n\\nLate.'                                        ; 'stop'          ; Late.
-          '[THINK]hmm[/THINK]Late.'                                          ; 'stop'          ; Late.
-          '<|channel|>analysis<|message|>a<|channel|>final<|message|>Late.'  ; 'stop'          ; Late.
-          'The name is Ana.</think>Late.'                                    ; 'stop'          ; Late.
-          'Hm. </think> More.</think>Late.'                                  ; 'stop'          ; Late.
-          '<think>It has no </think> tag.</think>Late.'                      ; 'stop'          ; Late.
-          'Hm.</seed:think>Late.'                                            ; 'stop'          ; Late.
-          'Hm.[/THINK]Late.'                                                 ; 'stop'          ; Late.
-          '◁think▷Hm.◁/think▷Late.'                                          ; 'stop'          ; Late.
-          '<|channel>thought\\nHm.<channel|>Late.'                           ; 'stop'          ; Late.
-          'analysisHm.assistantfinalLate.'                                   ; 'stop'          ; Late.
-          '<|channel|>final<|message|>Late.<|return|>'                       ; 'stop'          ; Late.
+          ' <thinking>a</thinking><thinking>b</thinking>Late.'               ; 'stop'          ; OFF_SCHEMA
+          'hmm\\n</think>\\n\\nLate.'                                        ; 'stop'          ; OFF_SCHEMA
+          '[THINK]hmm[/THINK]Late.'                                          ; 'stop'          ; OFF_SCHEMA
+          '<|channel|>analysis<|message|>a<|channel|>final<|message|>Late.'  ; 'stop'          ; OFF_SCHEMA
+          'The name is Ana.</think>Late.'                                    ; 'stop'          ; OFF_SCHEMA
+          'Hm. </think> More.</think>Late.'                                  ; 'stop'          ; OFF_SCHEMA
+          '<think>It has no </think> tag.</think>Late.'                      ; 'stop'          ; OFF_SCHEMA
+          'Hm.</seed:think>Late.'                                            ; 'stop'          ; OFF_SCHEMA
+          'Hm.[/THINK]Late.'                                                 ; 'stop'          ; OFF_SCHEMA
+          '◁think▷Hm.◁/think▷Late.'                                          ; 'stop'          ; OFF_SCHEMA
+          '<|channel>thought\\nHm.<channel|>Late.'                           ; 'stop'          ; OFF_SCHEMA
+          'analysisHm.assistantfinalLate.'                                   ; 'stop'          ; OFF_SCHEMA
+          '<|channel|>final<|message|>Late.<|return|>'                       ; 'stop'          ; OFF_SCHEMA
           '<|start|>assistant<|channel|>analysis<|message|>Hm.'              ; 'stop'          ; OFF_SCHEMA
           '<|channel>thought\\nHm.'                                          ; 'stop'          ; OFF_SCHEMA
           'Late.'                                                            ; 'COMPLETE'      ; Late.
@@ -61,7 +59,7 @@ class RealRepliesTest extends ProviderFixture {
           'La'                                                               ; 'LANGUAGE'      ; CUT_OFF
           'La'                                                               ; 'pause_turn'    ; CUT_OFF
           'La'                                                               ; 'MODEL_ARMOR'   ; FILTERED
-          'It shows <think>x</think>.'                                       ; 'stop'          ; It shows <think>x</think>.
+          'It shows <think>x</think>.'                                       ; 'stop'          ; OFF_SCHEMA
           [{'type':'thinking','text':'hmm'},{'type':'text','text':'Late.'}]  ; 'stop'          ; Late.
           ''                                                                 ; 'stop'          ; OFF_SCHEMA
           ' \\n'                                                             ; 'stop'          ; OFF_SCHEMA
@@ -100,11 +98,6 @@ class RealRepliesTest extends ProviderFixture {
         "```json\n{'answer': 'Billing issue '}\n```",
         "Here it is:\n```\n{'answer': 'Billing issue'}\n```",
         "{'answer': 'billing Issue'}",
-        "Hm.</think>{'answer':'Billing issue'}",
-        "```{'answer':'other'}``` No.</think>{'answer':'Billing issue'}",
-        "<|channel|>analysis<|message|>Hm.<|end|><|start|>assistant<|channel|>final <|constrain|>json<|message|>{'answer':'Billing issue'}",
-        "analysisHm.assistantfinal json{'answer':'Billing issue'}",
-        "Hm.</think>Billing issue",
         "Billing issue",
         "**Billing issue.**\n"
       })
@@ -258,182 +251,12 @@ class RealRepliesTest extends ProviderFixture {
     return Json.read(prompt.encode(List.of("a".getBytes(UTF_8)), 9).post().body(), JsonNode.class);
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "<reasoning>It is late.</reasoning><answer>refund</answer>",
-        "The bot printed this:\n</think>\nPlease fix it",
-        "<thought>I want a refund</thought> thanks",
-        "[THINK] Pad X1 is broken",
-        "It printed Hm.</think>Hello",
-        "It printed analysisHm.assistantfinalHello",
-        "<|channel>thought<channel|> is all it says"
-      })
-  void aMarkerThatTheRequestHoldsIsPartOfTheAnswer(String text) {
-    assertThat(values(summarize, answer(summarize, texts(text), text))).containsExactly(text);
-    assertThat(values(summarize, answer(summarize, texts(text), "<think>hmm</think>" + text)))
-        .containsExactly(text);
-    var stored =
-        (Result.Value)
-            ((Outcome.Answered) answer(summarize, texts(text), text)).results().getFirst();
-    assertThat(summarize.question().shape().isAnswer(stored.bytes())).isTrue();
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "'It said </think> at me.', 'Ann\n</think>\n\n'",
-    "'It said\n</think>\nat me.', 'Ann\n</think>\n\n'",
-    "'It said </think> at me.', 'Ann.</think>'",
-    "'It said </think> at me.', 'It has </think> in it, and Ann.</think>'",
-    "'It said <think> at me.', 'It has <think> in it, and Ann.</think>'",
-    "'It said Hm.</think> at me.', 'Ann.</think>'",
-    "'It said <thinking> at me.', '<thinking>Ann</thinking>'",
-    "'<thinking>It</thinking> said.', '<thinking>Ann</thinking>'"
-  })
-  void aTextThatQuotesAMarkerDoesNotExposeTheModelsThought(String text, String thought) {
-    assertThat(values(summarize, answer(summarize, texts(text), thought + text)))
-        .containsExactly(text);
-  }
-
-  @Test
-  void aSummaryMayNameAMarkerOfItsTextTwiceButARedactionMayNot() {
-    List<byte[]> row = texts("Ann saw </think> twice.");
-    String summary = "The </think> tag shows, and </think> should not.";
-    assertThat(values(summarize, answer(summarize, row, summary))).containsExactly(summary);
-
-    String unspaced = "用户看到了</think>标签。";
-    assertThat(values(summarize, answer(summarize, row, unspaced))).containsExactly(unspaced);
-
-    Prompt redact = prompt(ModelFunction.REDACT);
-    assertThat(values(redact, answer(redact, row, "Hide Ann </think>[NAME] saw </think> twice.")))
-        .containsExactly("[NAME] saw </think> twice.");
-  }
-
-  @ParameterizedTest
-  @ValueSource(strings = {"", "Hm.</think>", "<think>It has </think> in it.</think>"})
-  void aMarkerInsideJsonIsPartOfTheAnswer(String thought) {
-    Prompt extract = prompt(ModelFunction.EXTRACT, "tag");
-    assertThat(values(extract, answer(extract, ONE, thought + "{'tag':'a.</think>b'}")))
-        .containsExactly(json("{'tag': 'a.</think>b'}"));
-  }
-
   @Test
   void afterAnUnknownStopOnlyAWholeObjectIsAnAnswer() {
     Prompt score = prompt(ModelFunction.SCORE.question(List.of("Urgent?")));
     assertThat(values(score, chat(score, "'{\\'answer\\':10}'", "'OTHER'", "null")))
         .containsExactly(10L);
     assertThat(values(score, chat(score, "'10'", "'OTHER'", "null"))).containsExactly("CUT_OFF");
-  }
-
-  @Test
-  void aPromptMayAskForAMarkerBesideInstructions() {
-    Prompt brief = instructed("Be brief.");
-    String both = "<reasoning>It is late.</reasoning> Refund.";
-    assertThat(
-            values(
-                brief,
-                answer(brief, texts("Give grounds in <reasoning></reasoning> first."), both)))
-        .containsExactly(both);
-  }
-
-  @Test
-  @KnownBug("Z2009")
-  void aThoughtUnderAnUnknownMarkerIsNoPartOfTheAnswer() {
-    assertThat(values(summarize, answer(summarize, ONE, "<ponder>Hm.</ponder>It is late.")))
-        .containsExactly("It is late.");
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "It said: <thinking>hm</thinking> hello, <thinking>Mine.</thinking>Polite",
-    "<case><reasoning>It held.</reasoning></case>, <reasoning>Mine.</reasoning>Polite",
-    "log: [THINK]a[/THINK] b, [THINK]Mine.[/THINK]Polite",
-    "log: <think>a</think> b, 'It has <think> tags.\n</think>\nPolite'"
-  })
-  void aTagInTheDataBesideInstructionsAsksForNoThought(String row, String reply) {
-    Prompt rate = instructed("Rate the tone.");
-    assertThat(values(rate, answer(rate, texts(row), reply))).containsExactly("Polite");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "Start with <reasoning>why</reasoning>.",
-        "It is late. Please answer as <reasoning>your grounds</reasoning> and a verdict.",
-        "Use this format:\n<reasoning>step by step</reasoning>"
-      })
-  void aPromptMayAskForAMarkerByAnExampleBesideInstructions(String row) {
-    Prompt brief = instructed("Be brief.");
-    String both = "<reasoning>It is late.</reasoning> Refund.";
-    assertThat(values(brief, answer(brief, texts(row), both))).containsExactly(both);
-  }
-
-  @Test
-  @KnownBug("Z3146")
-  void anExampleMayBeGivenInAnyLanguage() {
-    aPromptMayAskForAMarkerByAnExampleBesideInstructions(
-        "Beginne mit <reasoning>warum</reasoning>.");
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "Polite",
-        "a</think> b",
-        "It logs <think>a</think> b",
-        "It has <think>...</think> tags.",
-        "The </think> tag shows.",
-        "It has `</think>`.",
-        "Last tag: </think>",
-        "A closing </think> (a leak) in a reply.",
-        "Stray </think> Tag in Replies",
-        "回复中出现了</think>标签。",
-        "It leaks text such as \"some thoughts</think>reply\" to customers.",
-        "It fails on \\n</think>\\n when streaming.",
-        "用户反馈API</think>标签泄漏。"
-      })
-  void anAnswerMayQuoteItsRowsTagsAfterAnyThought(String text) {
-    List<byte[]> row = texts("log: <think>a</think> b");
-    for (Prompt prompt : List.of(instructed("Rate the tone."), instructed(""), summarize)) {
-      for (String thought : List.of("", "my own chain.</think>", "my own chain\n</think>\n")) {
-        assertThat(values(prompt, answer(prompt, row, thought + text))).containsExactly(text);
-      }
-    }
-  }
-
-  @Test
-  @KnownBug("Z3202")
-  void aThoughtThatEndsWithinALineIsCutThoughTheRowHasSuchTags() {
-    Prompt rate = instructed("Rate the tone.");
-    assertThat(
-            values(
-                rate, answer(rate, texts("log: <think>a</think> b"), "my own chain</think>Polite")))
-        .containsExactly("Polite");
-  }
-
-  @Test
-  @KnownBug("Z3202")
-  void aThoughtThatEndsAfterASpaceIsCutThoughTheRowHasSuchTags() {
-    assertThat(
-            values(
-                summarize,
-                answer(summarize, texts("log: <think>a</think> b"), "so be it </think> Polite")))
-        .containsExactly("Polite");
-  }
-
-  @ParameterizedTest
-  @KnownBug("Z3202")
-  @ValueSource(strings = {"so be it</think>", "my own chain</think>", "so it is 4 </think>\n"})
-  void soIsOneWithNoStopBeforeAnAnswerThatQuotesThem(String thought) {
-    List<byte[]> row = texts("log: <think>a</think> b");
-    for (String text : List.of("A tag.", "The </think> tag shows.")) {
-      assertThat(values(summarize, answer(summarize, row, thought + text))).containsExactly(text);
-    }
-  }
-
-  private Prompt instructed(String instruction) {
-    Question plain = ModelFunction.COMPLETE.question(List.of());
-    return prompt(new Question(plain.function(), instruction, plain.shape(), plain.size(), false));
   }
 
   @Test

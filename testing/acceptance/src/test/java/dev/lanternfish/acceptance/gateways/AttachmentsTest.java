@@ -70,7 +70,9 @@ class AttachmentsTest {
           CREATE GATEWAY narrow WITH (url = '%3$s', requests_per_second = 5000, max_in_flight = 2);
           CREATE MODEL claude WITH (gateway = 'claude');
           CREATE MODEL narrow WITH (gateway = 'narrow');
-          CREATE MODEL packed WITH (gateway = 'main', pack_rows = 16);
+          CREATE MODEL packed WITH (gateway = 'main', pack_rows = 16, vouch_for = 'audio');
+          CREATE MODEL vouched WITH (gateway = 'main', vouch_for = 'image, pdf, audio');
+          ALTER MODEL small SET (vouch_for = 'audio');
           CREATE MODEL ears WITH (gateway = 'main', kind = 'transcription', input_price = 6, parameters = '{"languages": ["en"]}');
           CREATE MODEL old_ears WITH (gateway = 'narrow', kind = 'transcription');
           ALTER MODEL small SET DEFAULT;
@@ -346,11 +348,25 @@ class AttachmentsTest {
   }
 
   @Test
-  void aTypeThatTheModelRefusesFailsOnlyItsRows() throws SQLException {
+  void aRecordingInAChatCallNeedsAnAdministratorsWord() throws SQLException {
+    sql.run("SET model_error_policy = 'null'");
+    assertFails(
+            sql,
+            "SELECT %s FROM files WHERE type = 'MP3'"
+                .formatted(summary(FILE + ", model => 'narrow'")),
+            "0A000")
+        .hasMessageContainingAll("ai_transcribe", "vouch_for = 'audio'");
+    assertThat(arrivals()).isZero();
+  }
+
+  @Test
+  void aTypeThatIsVouchedForAndThatTheModelRefusesFailsOnlyItsRows() throws SQLException {
     CLUSTER.gateway().configure(Map.of("reject_media", "application/pdf"));
     sql.run("SET model_error_policy = 'null'");
     assertThat(
-            sql.rows("SELECT type FROM files WHERE id < 7 AND %s IS NULL".formatted(summary(FILE))))
+            sql.rows(
+                "SELECT type FROM files WHERE id < 7 AND %s IS NULL"
+                    .formatted(summary(FILE + ", model => 'vouched'"))))
         .containsExactly(List.of("PDF"));
   }
 
@@ -373,7 +389,8 @@ class AttachmentsTest {
 
   @Test
   void aPoolThatGainsAnAnthropicGatewaySendsItNoRecordingAndKeepsItsAnswers() throws Exception {
-    sql.run("CREATE MODEL mixed WITH (gateway = 'narrow'); SET model_error_policy = 'null'");
+    sql.run(
+        "CREATE MODEL mixed WITH (gateway = 'narrow', vouch_for = 'audio'); SET model_error_policy = 'null'");
     String query =
         "SELECT ai_error(%s) AS why FROM files WHERE type = 'WAV'"
             .formatted(summary(FILE + ", model => 'mixed'"));
@@ -518,7 +535,7 @@ class AttachmentsTest {
     sql.run(
         """
         CREATE GATEWAY patient WITH (url = '%s', requests_per_second = 5000, batch = 'on', flex = 'on');
-        CREATE MODEL patient WITH (gateway = 'patient', input_price = 1)"""
+        CREATE MODEL patient WITH (gateway = 'patient', input_price = 1, vouch_for = 'image, pdf, audio')"""
             .formatted(CLUSTER.gateway().url()));
     sql.run(
         "SUBMIT JOB night DEADLINE '8 hours' AS CREATE TABLE night AS SELECT %s AS answer, seen FROM files"

@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.gateways;
 
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -12,24 +13,19 @@ import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.fakemodel.Answers;
 import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.fakemodel.Media;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
-import java.time.Duration;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** Models that mix packed rows up, and gateways that change the model behind a name. */
 class DoubtfulAnswersTest {
@@ -107,17 +103,13 @@ class DoubtfulAnswersTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"PNG, false", "PDF, false", "PNG, true", "PDF, true"})
-  void aGatewayThatDropsAttachmentsIsToldFromOneThatCountsNone(MediaType type, boolean sawAtFirst)
-      throws Exception {
+  @EnumSource(names = {"PNG", "PDF"})
+  void aGatewayThatDropsAttachmentsIsToldFromOneThatCountsNone(MediaType type) throws Exception {
     define("temperature = 0");
     byte[] file = Media.sample(type, "an invoice");
     String query =
         "SELECT ai_summarize('t' || i, attachments => decode('%s', 'hex')) FROM generate_series(1, 20) i ORDER BY i"
             .formatted(HexFormat.of().formatHex(file));
-    if (sawAtFirst) {
-      sql.run(query.replace("'t'", "'before it went blind'"));
-    }
     gateway.client().configure(Map.of("drop_media", true));
     sql.run("SET model_error_policy = 'null'");
     assertThatThrownBy(() -> sql.run(query)).hasMessageContaining("does not see");
@@ -147,7 +139,6 @@ class DoubtfulAnswersTest {
   }
 
   @Test
-  @KnownBug("Z3324")
   void aBudgetOfOneCallARowIsEnoughWhereOnlyTextIsCounted() throws Exception {
     define("temperature = 0");
     gateway.client().configure(Map.of("free_media", true));
@@ -155,48 +146,23 @@ class DoubtfulAnswersTest {
     assertThat(sql.rows(aboutPictures(20))).hasSize(20);
   }
 
-  @ParameterizedTest
-  @CsvSource({"429, 8", "500, 4"})
-  void valuesStayHeldWhileTheCheckOfSightIsTurnedAway(int status, int seconds) throws Exception {
-    var arrivals = new AtomicInteger();
-    var windowEnd = new AtomicLong();
-    var billedRows = new AtomicInteger();
-    try (var limited =
+  @Test
+  void aBlindGatewayWithADearTemplateIsFoundUnderALimit() throws Exception {
+    var rows = new AtomicInteger();
+    try (var blind =
         new ScriptedGateway(
             request -> {
-              int number = arrivals.incrementAndGet();
-              boolean probe = !request.body().toString().contains("Read the text of picture");
-              windowEnd.compareAndSet(0, System.nanoTime() + Duration.ofSeconds(seconds).toNanos());
-              if ((probe || number > 5) && System.nanoTime() < windowEnd.get()) {
-                return new Reply(status, Map.of("error", Map.of("message", "not now")));
-              }
-              billedRows.addAndGet(probe ? 0 : 1);
-              return billingText(request, "answer " + number, 0);
+              rows.addAndGet(request.body().toString().contains("Read the text") ? 1 : 0);
+              var usage = Map.of("prompt_tokens", 1000, "completion_tokens", 2);
+              return new Reply(200, Map.of("choices", choices("NONE"), "usage", usage));
             })) {
-      defineAt(limited);
-      assertThat(sql.rows(aboutPictures(10))).hasSize(10);
-      assertThat(billedRows).hasValue(10);
-    }
-  }
-
-  @Test
-  void aBlindGatewayIsFoundThoughItBillsALongTemplate() throws Exception {
-    assertFoundBlind(request -> billingText(request, "NONE", 100));
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1000, 30_000})
-  void aBlindGatewayIsFoundThoughItsTemplateIsAsDearAsAPicture(int template) throws Exception {
-    assertFoundBlind(request -> billingText(request, "NONE", template));
-  }
-
-  @Test
-  @KnownBug("Z3147")
-  void aBlindGatewayWithADearTemplateIsFoundUnderALimit() throws Exception {
-    try (var blind = new ScriptedGateway(request -> billingText(request, "NONE", 1000))) {
       defineAt(blind);
-      assertThatThrownBy(() -> sql.run(aboutPictures(5) + " LIMIT 1"))
-          .hasMessageContaining("does not see");
+      String query = aboutPictures(5) + " LIMIT 1";
+      assertFails(sql, query, "39000").hasMessageContaining("does not see");
+      assertThat(rows).hasValue(0);
+
+      sql.run("ALTER MODEL m%d SET (vouch_for = 'audio, image')".formatted(models));
+      assertThat(sql.rows(query)).containsExactly(List.of("NONE"));
     }
   }
 
@@ -206,174 +172,48 @@ class DoubtfulAnswersTest {
     "max_model_tokens = 9000000,''",
     "model_hedging = off,LIMIT 20"
   })
-  void aGatewayThatBillsForFilesIsNotProbedUnderABudgetOrALimit(String setting, String limit)
+  void aProofOfSightIsInTheDaysUsageAndNotUnderABudgetOrALimit(String setting, String limit)
       throws Exception {
-    define("temperature = 0");
+    String model = define("temperature = 0");
     sql.run("SET " + setting);
     assertThat(sql.rows(aboutPictures(limit.isEmpty() ? 20 : 50) + " " + limit)).hasSize(20);
-    assertThat(gateway.client().stats().arrivals).isEqualTo(20);
+
+    long arrivals = gateway.client().stats().arrivals;
+    assertThat(arrivals)
+        .as("20 rows, and a probe from each worker that had any")
+        .isBetween(21L, 22L);
+    String usage = "SELECT coalesce(sum(calls), 0) FROM system.usage WHERE model = '%s'";
+    await().until(() -> sql.number(usage.formatted(model)) == arrivals);
   }
 
   @Test
-  void aModelThatReadsTheFirstProbeOfSightGetsNoOther() throws Exception {
-    var arrivals = new AtomicInteger();
-    try (var sound =
-        new ScriptedGateway(
-            request -> {
-              arrivals.incrementAndGet();
-              return billingText(request, isProbeOfSight(request) ? "Ice." : "a scan", 1000);
-            })) {
-      defineAt(sound);
-      sql.run(aboutPictures(1));
-      assertThat(arrivals).hasValue(2);
-    }
-  }
+  void aThoughtIsCutOnlyWhereItsEndIsDeclared() throws Exception {
+    String reply = "<ponder>Hm.</ponder> It is late.";
+    try (var thinker = new ScriptedGateway(_ -> Reply.answer(reply, 9))) {
+      defineAt(thinker);
+      String declare = "ALTER MODEL m" + models + " SET (thought_end = '%s')";
+      assertFails(sql, "SELECT ai_summarize('a')", "38000")
+          .hasMessageContainingAll("off_schema", "thought_end");
 
-  @ParameterizedTest
-  @CsvSource({"429, 429", "500, 400"})
-  void aRoutineCheckThatGetsNoAnswerCostsNoRow(int toProbesOfSight, int toOtherProbes)
-      throws Exception {
-    var billedRows = new AtomicInteger();
-    try (var closing =
-        new ScriptedGateway(
-            request -> {
-              if (request.body().toString().contains("Read the text of picture")) {
-                billedRows.incrementAndGet();
-                return billingText(request, "a scan", 1000);
-              }
-              return new Reply(
-                  isProbeOfSight(request) ? toProbesOfSight : toOtherProbes,
-                  Map.of("error", Map.of("message", "no")));
-            })) {
-      defineAt(closing);
-      assertThat(sql.rows(aboutPictures(5))).hasSize(5).containsOnly(List.of("a scan"));
-      assertThat(billedRows).hasValue(5);
-    }
-  }
+      sql.run(declare.formatted("</ponder>"));
+      assertThat(sql.rows("SELECT ai_summarize('a')")).containsExactly(List.of("It is late."));
+      sql.run(declare.formatted("none"));
+      assertThat(sql.rows("SELECT ai_summarize('a'), ai_summarize('b')"))
+          .containsExactly(List.of("It is late.", reply));
 
-  @ParameterizedTest
-  @ValueSource(ints = {429, 503})
-  void aBlindGatewayIsFoundThoughItIsBusy(int status) throws Exception {
-    var probes = new AtomicInteger();
-    assertFoundBlind(
-        request ->
-            isProbeOfSight(request) && probes.incrementAndGet() % 2 == 1
-                ? new Reply(status, Map.of())
-                : billingText(request, "NONE", 1000));
-  }
-
-  /** A worker probes once a second at most, so 12 probes leave time for over 20 rows. */
-  @Test
-  @KnownBug(value = "Z4521", intermittent = true)
-  void aThrottledRoutineCheckDoesNotSlowTheRows() throws Exception {
-    var asked = new AtomicInteger();
-    var probes = new AtomicInteger();
-    try (var throttling =
-            new ScriptedGateway(
-                request -> {
-                  if (isProbeOfSight(request)) {
-                    probes.incrementAndGet();
-                    return new Reply(429, Map.of());
-                  }
-                  asked.addAndGet(probes.get() > 0 ? 1 : 0);
-                  return billingText(request, "a scan", 1000);
-                });
-        Statement statement = sql.connection().createStatement()) {
-      defineAt(throttling);
-      sql.run("ALTER GATEWAY m%d SET (requests_per_second = 5)".formatted(models));
-      var query = new FutureTask<>(() -> statement.execute(aboutPictures(300)));
-      Thread.startVirtualThread(query);
-      await().atMost(Duration.ofMinutes(2)).until(() -> query.isDone() || probes.get() >= 12);
-      statement.cancel();
-
-      assertThat(asked).as("rows asked during %s probes", probes).hasValueGreaterThan(20);
+      assertFails(sql, declare.formatted(" "), "22023");
+      assertFails(sql, "ALTER MODEL m%d SET (vouch_for = 'video')".formatted(models), "22023");
     }
   }
 
   @Test
-  void aTokenLimitThatNoProbeOfSightFitsHoldsNoRow() throws Exception {
+  void aProbeOfSightFitsATokenLimitThatTheModelsCapDoesNot() throws Exception {
     sql.run("SET statement_timeout = '60s'");
     sql.run(
-        "ALTER GATEWAY %s SET (tokens_per_minute = 2400)"
+        "ALTER GATEWAY %s SET (tokens_per_minute = 4000)"
             .formatted(define("temperature = 0, max_output_tokens = 4000")));
     assertThat(sql.rows(aboutPictures(1).replace("attachments", "max_tokens => 50, attachments")))
         .hasSize(1);
-  }
-
-  @Test
-  void aPoolThatPassesOverAGatewayBeforeItsRoutineCheckKeepsItsAnswers() throws Exception {
-    var arrivals = new AtomicInteger();
-    try (var fading =
-        new ScriptedGateway(
-            request ->
-                arrivals.incrementAndGet() == 1
-                    ? billingText(request, "a scan", 1000)
-                    : new Reply(500, Map.of()))) {
-      defineAt(fading);
-      sql.run(
-          "CREATE GATEWAY spare WITH (url = '%s', requests_per_second = 100)"
-              .formatted(gateway.url()));
-      sql.run("ALTER MODEL m%d SET (fallback_gateway = 'spare')".formatted(models));
-      assertThat(sql.rows(aboutPictures(1))).containsExactly(List.of("a scan"));
-    }
-  }
-
-  @Test
-  void aBlindGatewayIsFoundThoughItVariesItsWording() throws Exception {
-    var replies = new AtomicInteger();
-    assertFoundBlind(
-        request -> billingText(request, "None (%d).".formatted(replies.incrementAndGet()), 0));
-  }
-
-  @Test
-  void aBlindGatewayIsFoundThoughItReportsNoUsage() throws Exception {
-    assertFoundBlind(_ -> new Reply(200, Map.of("choices", choices("NONE"))));
-  }
-
-  @Test
-  void aFixedCountOfTokensConvictsNoGateway() throws Exception {
-    var usage = Map.of("prompt_tokens", 20, "completion_tokens", 2);
-    try (var flat =
-        new ScriptedGateway(
-            _ -> new Reply(200, Map.of("choices", choices("a scan"), "usage", usage)))) {
-      defineAt(flat);
-      assertThat(sql.rows(aboutPictures(5))).hasSize(5);
-    }
-  }
-
-  @Test
-  void aGatewayThatFailsOnlyTheProbesOfSightHoldsNoRow() throws Exception {
-    try (var picky =
-        new ScriptedGateway(
-            request ->
-                isProbeOfSight(request)
-                    ? new Reply(500, Map.of())
-                    : billingText(request, "a scan", 0))) {
-      defineAt(picky);
-      assertThat(sql.rows(aboutPictures(5))).hasSize(5);
-    }
-  }
-
-  private void assertFoundBlind(Function<ScriptedGateway.Request, Reply> script) throws Exception {
-    try (var blind = new ScriptedGateway(script::apply)) {
-      defineAt(blind);
-      assertThatThrownBy(() -> sql.run(aboutPictures(5))).hasMessageContaining("does not see");
-    }
-  }
-
-  @ParameterizedTest
-  @CsvSource({"BLURRED, 0", "NONE, 85"})
-  void aModelThatGetsTheProbesAndCannotReadThemIsTrusted(String answer, int tokens)
-      throws Exception {
-    try (var weak =
-        new ScriptedGateway(
-            request ->
-                request.body().findValue("image_url") == null
-                    ? billingText(request, "NONE", 0)
-                    : billingText(request, answer, tokens))) {
-      defineAt(weak);
-      assertThat(sql.rows(aboutPictures(5))).hasSize(5);
-    }
   }
 
   @Test
@@ -530,23 +370,6 @@ class DoubtfulAnswersTest {
   private static String aboutPictures(int rows) {
     return "SELECT ai_complete('Read the text of picture ' || i, attachments => decode('%s', 'hex')) FROM generate_series(1, %d) i"
         .formatted(HexFormat.of().formatHex(Media.sample(MediaType.PNG, "a scan")), rows);
-  }
-
-  private static boolean isProbeOfSight(ScriptedGateway.Request request) {
-    return request.body().toString().contains("One file should");
-  }
-
-  private static Reply billingText(ScriptedGateway.Request request, String answer, int template) {
-    int letters =
-        Stream.of("content", "text")
-            .flatMap(field -> request.body().findValuesAsText(field).stream())
-            .mapToInt(String::length)
-            .sum();
-    return new Reply(
-        200,
-        Map.of(
-            "choices", choices(answer),
-            "usage", Map.of("prompt_tokens", letters / 4 + 8 + template, "completion_tokens", 2)));
   }
 
   private static List<?> choices(String answer) {

@@ -1,0 +1,179 @@
+package dev.lanternfish.core.model;
+
+import static com.google.common.collect.ImmutableSet.toImmutableSet;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Where the answer starts in a reply that may begin with the model's thought, as the model's {@code
+ * thought_end} declares it. A reply that can be read in two ways has no answer. No word of the
+ * request is interpreted.
+ */
+public sealed interface ThoughtEnd {
+  /**
+   * For a request on the model's route.
+   *
+   * @param texts UTF-8
+   */
+  static ThoughtEnd of(Model model, Question question, List<byte[]> texts) {
+    if (model.thoughtEnd() instanceof String marker) {
+      return marker.isEmpty() ? new None() : new Marker(marker);
+    }
+    // That API returns thoughts in blocks of their own.
+    return model.gateway().api() == Gateway.Api.ANTHROPIC
+        ? new None()
+        : new Undeclared(
+            Stream.concat(
+                    Stream.of(question.instruction()),
+                    texts.stream().map(text -> new String(text, UTF_8)))
+                .flatMap(Undeclared::tagsIn)
+                .collect(toImmutableSet()));
+  }
+
+  /** The reply without the one thought that it is sure to start with, if any. */
+  Optional<String> afterThought(String reply);
+
+  /** Whether a text can be an answer, once any thought is off. Stored answers must pass it too. */
+  boolean admits(String answer);
+
+  /** Whether a reply that was cut off had begun with a thought. */
+  boolean startsWithThought(String reply);
+
+  /** Why a reply has no answer, and what to declare. It quotes nothing of the reply. */
+  String complaint();
+
+  /**
+   * Empty if the answer cannot be told from a thought.
+   *
+   * @param isWhole whether a text proves by its form that it holds only an answer, as JSON does
+   */
+  default Optional<String> answerIn(String reply, Predicate<String> isWhole) {
+    return isWhole.test(reply)
+        ? Optional.of(reply)
+        : afterThought(reply).filter(answer -> admits(answer) || isWhole.test(answer));
+  }
+
+  /** The reply is the answer. */
+  record None() implements ThoughtEnd {
+    @Override
+    public Optional<String> afterThought(String reply) {
+      return Optional.of(reply);
+    }
+
+    @Override
+    public boolean admits(String answer) {
+      return true;
+    }
+
+    @Override
+    public boolean startsWithThought(String reply) {
+      return false;
+    }
+
+    @Override
+    public String complaint() {
+      throw new IllegalStateException("every reply is an answer");
+    }
+  }
+
+  /** Each reply holds the marker exactly once, and the answer follows it. */
+  record Marker(String marker) implements ThoughtEnd {
+    @Override
+    public Optional<String> afterThought(String reply) {
+      int at = reply.indexOf(marker);
+      return at >= 0 && at == reply.lastIndexOf(marker)
+          ? Optional.of(reply.substring(at + marker.length()).stripLeading())
+          : Optional.empty();
+    }
+
+    @Override
+    public boolean admits(String answer) {
+      return !answer.contains(marker);
+    }
+
+    @Override
+    public boolean startsWithThought(String reply) {
+      return true;
+    }
+
+    @Override
+    public String complaint() {
+      return "the reply does not hold the model's thought_end, '%s', exactly once"
+          .formatted(marker);
+    }
+  }
+
+  /**
+   * Only a leading {@code <think>} block is taken for a thought. Whatever else may end one leaves
+   * the reply without an answer.
+   *
+   * @param requestTags the tags that the request holds, which an answer may quote
+   */
+  record Undeclared(Set<String> requestTags) implements ThoughtEnd {
+    private static final String OPENING = "<think>";
+    private static final String CLOSING = "</think>";
+
+    /** Models write these whatever they are asked, so the request never accounts for them. */
+    private static final List<String> KNOWN_ENDS =
+        List.of(
+            CLOSING,
+            "</thinking>",
+            "</thought>",
+            "</reasoning>",
+            "</seed:think>",
+            "[/THINK]",
+            "◁/think▷",
+            "<channel|>",
+            "<|channel|>final",
+            "assistantfinal");
+
+    private static final List<String> SIGNS_OF_TAGS = List.of("</", "[/", "<|", "|>", "◁", OPENING);
+
+    /** Tags count with their names, so that a row's HTML does not excuse {@code </ponder>}. */
+    private static final Pattern TAG =
+        Pattern.compile(
+            "<think>|(?:</|\\[/|<\\||◁)[^\\s<>\\[\\]|◁▷]{0,60}+(?:\\|?>|[]▷])?|\\w{0,30}+\\|>");
+
+    private static Stream<String> tagsIn(String text) {
+      return SIGNS_OF_TAGS.stream().anyMatch(text::contains)
+          ? TAG.matcher(text).results().map(MatchResult::group)
+          : Stream.empty();
+    }
+
+    @Override
+    public Optional<String> afterThought(String reply) {
+      boolean isOneBlock =
+          startsWithThought(reply)
+              && reply.indexOf(OPENING) == reply.lastIndexOf(OPENING)
+              && !requestTags.contains(OPENING)
+              && !requestTags.contains(CLOSING);
+      return isOneBlock ? new Marker(CLOSING).afterThought(reply) : Optional.of(reply);
+    }
+
+    @Override
+    public boolean admits(String answer) {
+      return !startsWithThought(answer)
+          && KNOWN_ENDS.stream().noneMatch(answer::contains)
+          && tagsIn(answer).allMatch(tag -> tag.equals(OPENING) || requestTags.contains(tag));
+    }
+
+    @Override
+    public boolean startsWithThought(String reply) {
+      return reply.stripLeading().startsWith(OPENING);
+    }
+
+    @Override
+    public String complaint() {
+      return "the reply has markup that may end a thought; set the model's thought_end to 'none'"
+          + " if its replies hold no thoughts, or else to the marker that ends them, such as"
+          + " '</think>'";
+    }
+  }
+}
