@@ -36,7 +36,8 @@ A first attempt reads the version after its rows are written. Reading it before 
 
 **What cannot be closed.**
 - A catalog forgets a table that is dropped or renamed, and then looks as if our creation never arrived. We look for the metadata file that a commit leaves, and for a purge of our
-  manifest list. A catalog that leaves neither would get the table again. So would any, from a frozen coordinator that wakes after the table was created and dropped.
+  manifest list. A catalog that leaves neither would get the table again. So would any, from a frozen coordinator that wakes after the table was created and dropped,
+  unless it [takes idempotency keys](bugs/Z3122-dropped-table-is-created-again.md).
 - A late PUT still lands if the key looks to S3 as it did before: without a file again, or rewritten with the old bytes.
 
 These are [Z1466](bugs/Z1466-write-that-leaves-no-trace-is-repeated.md). The list had two more, which an independent tester (a model) showed could be 08007: a job that is resumed

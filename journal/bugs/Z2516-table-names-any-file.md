@@ -10,3 +10,5 @@ Catalogs of earlier releases keep reading any file until the option is set, sinc
 Fixed later: [Z3193](Z3193-older-catalog-reads-any-file.md). A catalog of an earlier release still reads any file.
 
 Fixed later: [Z3198](Z3198-table-names-a-neighbours-file.md). A lake's table can name another table's files.
+
+[Folders that an administrator gives](../whose-files.md) have since replaced the warehouse.

@@ -4,7 +4,11 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.base.Splitter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import dev.lanternfish.tables.outside.TableFolders;
+import dev.lanternfish.tables.outside.FolderTemplate;
+import java.util.TreeMap;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import dev.lanternfish.catalog.settings.Options;
@@ -28,8 +32,16 @@ import java.util.UUID;
  *
  * @param id tells it from a dropped catalog of its name
  * @param options as they were written, which hold no secret
+ * @param folders for each table that has been given some, by its name within the catalog
  */
-public record CatalogEntry(UUID id, String name, Map<String, String> options) {
+public record CatalogEntry(
+    UUID id,
+    String name,
+    Map<String, String> options,
+    @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, List<String>> folders) {
+  /** The option of a catalog that holds its templates, and of a table that holds its folders. */
+  public static final String LOCATIONS = "locations";
+
   public static final Keyspace<CatalogEntry> KEYSPACE = Keyspace.of("catalog", CatalogEntry.class);
 
   /**
@@ -39,6 +51,10 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
 
   public static Optional<CatalogConfig> configIn(CatalogView catalog, String name) {
     return catalog.get(KEYSPACE, name).map(CatalogEntry::config);
+  }
+
+  public static Map<String, List<String>> foldersIn(CatalogView catalog, String name) {
+    return catalog.get(KEYSPACE, name).map(CatalogEntry::folders).orElse(Map.of());
   }
 
   /** The catalog that a schema lies in, if any. */
@@ -52,6 +68,20 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
     return of(catalog, schema)
         .filter(found -> found.config() instanceof CatalogConfig.IcebergRest)
         .isPresent();
+  }
+
+  /**
+   * With other folders for a table, which need not exist.
+   *
+   * @param options those of ALTER TABLE, or none to take its folders away
+   */
+  public CatalogEntry withFolders(OutsideName table, Map<String, String> options) {
+    var given = new Options("table", options);
+    Optional<List<String>> own = given.optional(LOCATIONS, TableFolders::parseFolders);
+    given.rejectUnknown();
+    Map<String, List<String>> changed = new TreeMap<>(folders);
+    changed.compute(table.toString(), (_, _) -> own.orElse(null));
+    return new CatalogEntry(id, name, this.options, changed);
   }
 
   public boolean holds(String schema) {
@@ -106,9 +136,7 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
                 .optional("vended_credentials", value -> Quantities.choice(value, "on", "off"))
                 .orElse("on")
                 .equals("on"),
-            given
-                .optional("locations", CatalogEntry::locations)
-                .orElse(List.of(CatalogConfig.IcebergRest.WAREHOUSE)));
+            given.optional(LOCATIONS, FolderTemplate::parseAll).orElse(List.of()));
     var _ = lossy(given);
     given.rejectUnknown();
     if (config.tokenEnv() != null && config.credentialEnv() != null) {
@@ -132,18 +160,6 @@ public record CatalogEntry(UUID id, String name, Map<String, String> options) {
             given.optional("connections", CatalogEntry::connections).orElse(8));
     given.rejectUnknown();
     return new CatalogConfig.Postgres(server);
-  }
-
-  private static List<String> locations(String value) {
-    List<String> folders = Splitter.on(',').trimResults().splitToList(value);
-    checkArgument(
-        folders.stream()
-            .allMatch(
-                each ->
-                    each.equals(CatalogConfig.IcebergRest.WAREHOUSE)
-                        || each.matches("/.*|s3://.+")),
-        "expected a list of folders, such as 'warehouse, s3://lake/imports, /mnt/lake'");
-    return folders;
   }
 
   private static int connections(String value) {

@@ -2,6 +2,7 @@ package dev.lanternfish.tables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.List;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.lanternfish.core.SqlException;
@@ -38,7 +39,7 @@ final class ScriptedCatalog implements AutoCloseable {
       return storage
           .catalogs()
           .table(
-              new CatalogConfig.IcebergRest("lake", uri, null, null, null, null, null, false, null),
+              new CatalogConfig.IcebergRest("lake", uri, null, null, null, null, null, false, List.of()),
               new OutsideName("db", "t"))
           .join();
     } catch (CompletionException e) {

@@ -77,6 +77,9 @@ final class ColumnParser {
     if (tokens.at("set", "(") && tokens.accept("set")) {
       return new Alteration.SetOptions(OptionParser.options(tokens));
     }
+    if (tokens.accept("reset", "(", "locations", ")")) {
+      return new Alteration.ResetLocations();
+    }
     if (action("rename")) {
       String name = tokens.name();
       tokens.expect("to");

@@ -27,5 +27,7 @@ public sealed interface Alteration {
 
   record SetOptions(Map<String, String> options) implements Alteration {}
 
+  record ResetLocations() implements Alteration {}
+
   record SetOwner(String owner) implements Alteration {}
 }

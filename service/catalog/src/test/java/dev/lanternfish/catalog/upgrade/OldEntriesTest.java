@@ -87,11 +87,18 @@ class OldEntriesTest {
         .isTrue();
   }
 
-  @Test
-  void aCatalogThatWasStoredWithoutLocationsIsConfined() {
-    var stored =
-        new CatalogEntry(
-            UUID.randomUUID(), "lake", Map.of("type", "iceberg_rest", "uri", "http://127.0.0.1"));
-    assertThat(((CatalogConfig.IcebergRest) stored.config()).locations()).isNotNull();
+  @ParameterizedTest
+  @ValueSource(strings = {"", ", 'locations': 'warehouse, s3://lake/imports'"})
+  void aCatalogOfAnEarlierReleaseGivesItsTablesNoFolder(String locations) {
+    String key = CatalogEntry.KEYSPACE.key("lake");
+    put(
+        key,
+        "{'id': '%s', 'name': 'lake', 'options': {'type': 'iceberg_rest', 'uri': 'http://127.0.0.1'%s}}"
+            .formatted(UUID.randomUUID(), locations));
+
+    var lake = Json.MAPPER.convertValue(after(LakeUpgrade::changeOf, key), CatalogEntry.class);
+
+    assertThat(((CatalogConfig.IcebergRest) lake.config()).templates()).isEmpty();
+    assertThat(lake.folders()).isEmpty();
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.ddl;
 
+import dev.lanternfish.tables.outside.OutsideName;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.CatalogView;
@@ -36,7 +37,7 @@ final class CatalogCommands {
     if (name.contains(".") || name.startsWith("pg_") || name.equals(QualifiedName.DATABASE)) {
       throw new SqlException(SqlState.RESERVED_NAME, "unacceptable catalog name \"" + name + "\"");
     }
-    CatalogEntry entry = checked(new CatalogEntry(UUID.randomUUID(), name, create.options()));
+    CatalogEntry entry = checked(new CatalogEntry(UUID.randomUUID(), name, create.options(), Map.of()));
     scope.change(
         catalog -> {
           catalog.create(CatalogEntry.KEYSPACE, name, entry);
@@ -66,8 +67,22 @@ final class CatalogCommands {
                           "catalog option \"" + option + "\" is not set");
                     }
                   }
-                  return checked(new CatalogEntry(old.id(), old.name(), options));
+                  return checked(new CatalogEntry(old.id(), old.name(), options, old.folders()));
                 }));
+  }
+
+  /** Gives a lake's table its folders, or takes them away if there are no options. */
+  void setFolders(RelationEntry table, Map<String, String> options) {
+    if (!CatalogEntry.takesWrites(scope.catalog(), table.schema())) {
+      throw RelationEntry.readOnly(table.qualifiedName());
+    }
+    OutsideName name = ((RelationEntry.Outside) table.body()).name();
+    scope.change(
+        catalog -> {
+          CatalogEntry lake =
+              table.catalog(catalog).orElseThrow(() -> RelationEntry.missing(table.qualifiedName()));
+          catalog.put(CatalogEntry.KEYSPACE, lake.name(), lake.withFolders(name, options));
+        });
   }
 
   private CatalogEntry checked(CatalogEntry entry) {

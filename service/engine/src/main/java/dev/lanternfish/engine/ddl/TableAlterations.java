@@ -80,7 +80,11 @@ public final class TableAlterations {
   }
 
   private void apply(Alteration alteration) {
-    if (!(alteration instanceof Alteration.SetColumnModels)) {
+    if (relation.isOutside() && alteration instanceof Alteration.SetOptions set) {
+      new CatalogCommands(scope).setFolders(relation, set.options());
+      return;
+    }
+    if (!(alteration instanceof Alteration.SetColumnModels || alteration instanceof Alteration.ResetLocations)) {
       relation.refuseIfOutside();
     }
     switch (alteration) {
@@ -114,6 +118,12 @@ public final class TableAlterations {
       case Alteration.SetColumnType set -> setType(set);
       case Alteration.SetColumnModels set -> setModels(set);
       case Alteration.SetOptions set -> set.options().forEach(this::setOption);
+      case Alteration.ResetLocations _ -> {
+        if (!relation.isOutside()) {
+          throw SqlException.unsupported("changing a table's options");
+        }
+        new CatalogCommands(scope).setFolders(relation, Map.of());
+      }
     }
   }
 

@@ -34,17 +34,37 @@ final class AccessTables {
         clusterSettings(),
         columnModels(),
         catalogs(),
+        tableLocations(),
         locations());
+  }
+
+  private record GivenFolder(String catalog, String table, String folder) {}
+
+  private static BuiltInTable<GivenFolder> tableLocations() {
+    return BuiltInTable.inSystem("table_locations", AccessTables::givenFolders)
+        .text("catalog_name", GivenFolder::catalog)
+        .text("table_name", GivenFolder::table)
+        .text("location", GivenFolder::folder);
+  }
+
+  private static List<GivenFolder> givenFolders(StatementScope scope) {
+    List<GivenFolder> all = new ArrayList<>();
+    for (CatalogEntry lake : visibleCatalogs(scope)) {
+      lake.folders()
+          .forEach(
+              (table, folders) ->
+                  folders.forEach(folder -> all.add(new GivenFolder(lake.name(), table, folder))));
+    }
+    return all;
+  }
+
+  private static List<CatalogEntry> visibleCatalogs(StatementScope scope) {
+    return scope.principal().administrator() ? scope.catalog().list(CatalogEntry.KEYSPACE) : List.of();
   }
 
   private static BuiltInTable<CatalogEntry> catalogs() {
     BuiltInTable<CatalogEntry> table =
-        BuiltInTable.inSystem(
-                "catalogs",
-                scope ->
-                    scope.principal().administrator()
-                        ? scope.catalog().list(CatalogEntry.KEYSPACE)
-                        : List.<CatalogEntry>of())
+        BuiltInTable.inSystem("catalogs", AccessTables::visibleCatalogs)
             .text("name", CatalogEntry::name);
     for (String option :
         List.of(
@@ -58,7 +78,8 @@ final class AccessTables {
             "vended_credentials",
             "lossy",
             "password_env",
-            "connections")) {
+            "connections",
+            CatalogEntry.LOCATIONS)) {
       table = table.text(option, catalog -> catalog.options().get(option));
     }
     return table;

@@ -2,6 +2,7 @@ package dev.lanternfish.tables.iceberg;
 
 import static io.trino.spi.type.BigintType.BIGINT;
 
+import dev.lanternfish.tables.io.Locations.CacheKey;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ArrayListMultimap;
@@ -45,7 +46,7 @@ final class DeletingPageSource implements PageSource {
   private static final int MOST_KEYS = 500_000;
 
   /** For as long as any open split uses them. */
-  private static final Cache<KeyFiles, KeyHashes> SHARED =
+  private static final Cache<CacheKey<KeyFiles>, KeyHashes> SHARED =
       Caffeine.newBuilder().weakValues().build();
 
   private record KeyFiles(ParquetFiles reader, List<Split.DeleteFile> files, List<SqlType> types) {}
@@ -96,8 +97,8 @@ final class DeletingPageSource implements PageSource {
       List<SqlType> types = columns.stream().map(FileColumn::type).toList();
       KeyHashes deleted =
           SHARED.get(
-              new KeyFiles(parquet, List.copyOf(byFields.get(fields)), types),
-              wanted -> loadKeys(wanted.files(), columnsIn));
+              parquet.cacheKey(new KeyFiles(parquet, List.copyOf(byFields.get(fields)), types)),
+              wanted -> loadKeys(wanted.file().files(), columnsIn));
       allKeys.add(new Keys(channels.size(), types, deleted));
       columns.stream().map(values).map(DeletingPageSource::exact).forEach(channels::add);
     }

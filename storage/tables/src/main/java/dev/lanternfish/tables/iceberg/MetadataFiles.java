@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.iceberg;
 
+import dev.lanternfish.tables.io.Locations.CacheKey;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.SqlException;
@@ -30,10 +31,10 @@ public final class MetadataFiles implements FileIO {
   private static final Pattern PIN = Pattern.compile("#[0-9a-f]{32}$");
 
   private final transient Locations locations;
-  private final transient Cache<String, byte[]> contents =
+  private final transient Cache<CacheKey<String>, byte[]> contents =
       CountedCaches.named("metadata_files")
           .maximumWeight(CACHED_BYTES)
-          .<String, byte[]>weigher((_, bytes) -> bytes.length)
+          .<CacheKey<String>, byte[]>weigher((_, bytes) -> bytes.length)
           .build();
   private final transient Cache<String, TableMetadata> tables =
       CountedCaches.named("table_metadata").maximumSize(CACHED_TABLES).build();
@@ -42,6 +43,10 @@ public final class MetadataFiles implements FileIO {
 
   public MetadataFiles(Locations locations) {
     this.locations = locations;
+  }
+
+  <T> CacheKey<T> cacheKey(T file) {
+    return locations.cacheKey(file);
   }
 
   public ManifestIndex index() {
@@ -61,7 +66,7 @@ public final class MetadataFiles implements FileIO {
     Location file = locations.resolve(uri);
     byte[] content = file.store().get(file.key()).orElseThrow(() -> StoreException.missing(uri));
     String pinned = pinned(uri, verified(file, content));
-    contents.put(pinned, content);
+    contents.put(cacheKey(pinned), content);
     return pinned;
   }
 
@@ -112,15 +117,15 @@ public final class MetadataFiles implements FileIO {
   void write(String uri, byte[] content) {
     Location location = locations.resolve(uri);
     location.store().put(location.key(), content);
-    contents.put(uri, content);
+    contents.put(cacheKey(uri), content);
   }
 
   @Override
   public InputFile newInputFile(String uri) {
-    byte[] content = contents.getIfPresent(uri);
+    byte[] content = contents.getIfPresent(cacheKey(uri));
     if (content == null) {
       content = load(uri);
-      contents.put(uri, content);
+      contents.put(cacheKey(uri), content);
     }
     return new InMemoryInputFile(PIN.matcher(uri).replaceFirst(""), content);
   }

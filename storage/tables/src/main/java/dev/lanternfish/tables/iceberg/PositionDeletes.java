@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNull;
 import static org.apache.iceberg.MetadataColumns.DELETE_FILE_PATH;
 import static org.apache.iceberg.MetadataColumns.DELETE_FILE_POS;
 
+import dev.lanternfish.tables.io.Locations.CacheKey;
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
@@ -62,10 +63,10 @@ public final class PositionDeletes {
   private final ParquetFiles parquet;
 
   /** Each split of a data file needs the same ones. */
-  private final Cache<Key, RoaringBitmap> recent =
+  private final Cache<CacheKey<Key>, RoaringBitmap> recent =
       CountedCaches.named("deletes")
           .maximumWeight(CACHED_BYTES)
-          .<Key, RoaringBitmap>weigher((_, positions) -> ENTRY_BYTES + positions.getSizeInBytes())
+          .<CacheKey<Key>, RoaringBitmap>weigher((_, positions) -> ENTRY_BYTES + positions.getSizeInBytes())
           .build();
 
   public PositionDeletes(Locations locations, ParquetFiles parquet) {
@@ -75,7 +76,7 @@ public final class PositionDeletes {
 
   /** The positions that a delete file names in a data file. They must not be changed. */
   RoaringBitmap read(ScanSource.File deletes, String dataFile) {
-    Key key = new Key(deletes, dataFile);
+    var key = locations.cacheKey(new Key(deletes, dataFile));
     RoaringBitmap positions = recent.getIfPresent(key);
     if (positions == null) {
       positions = load(deletes, Slices.utf8Slice(dataFile));

@@ -2,6 +2,7 @@ package dev.lanternfish.tables.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.tables.io.Locations.CacheKey;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -40,10 +41,10 @@ final class SnapshotFiles {
   private final MetadataFiles metadata;
 
   /** The key has the schema too, whose types the partitions were read in. */
-  private final Cache<String, List<FileScanTask>> byManifestList =
+  private final Cache<CacheKey<String>, List<FileScanTask>> byManifestList =
       Caffeine.newBuilder()
           .maximumWeight(CACHED_COLUMN_METRICS)
-          .<String, List<FileScanTask>>weigher(
+          .<CacheKey<String>, List<FileScanTask>>weigher(
               (_, tasks) ->
                   1 + tasks.stream().mapToInt(task -> task.schema().columns().size()).sum())
           .build();
@@ -63,7 +64,7 @@ final class SnapshotFiles {
     }
     List<FileScanTask> all =
         byManifestList.get(
-            table.currentSchemaId() + " " + table.currentSnapshot().manifestListLocation(),
+            metadata.cacheKey(table.currentSchemaId() + " " + table.currentSnapshot().manifestListLocation()),
             _ -> TableScanner.plan(metadata, table, Expressions.alwaysTrue()));
     Map<Integer, Evaluator> partitions = new HashMap<>();
     for (PartitionSpec spec : table.specs()) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.io;
 
+import java.util.List;
+import java.util.function.Supplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lanternfish.core.SqlException;
@@ -26,33 +28,40 @@ public final class Locations implements AutoCloseable {
   private static final ObjectStore LOCAL = new DirectoryStore(Path.of("/"));
   private static final int CACHED_BUCKETS = 64;
 
+  /** What a cache knows a file by, so that it gives one reader nothing that another has read. */
+  public record CacheKey<T>(List<String> reader, T file) {}
+
   private final ObjectStore own;
   private final S3Settings s3;
   private final Cache<String, ObjectStore> buckets =
       Caffeine.newBuilder().maximumSize(CACHED_BUCKETS).build();
 
   private final @Nullable Function<String, Location> resolver;
+  private final Supplier<List<String>> reader;
 
   public Locations(ObjectStore own, S3Settings s3) {
-    this(own, s3, null);
+    this(own, s3, null, List::of);
   }
 
   /** Finds everything in one store, under the key that a function gives for each URI. */
   public static Locations within(ObjectStore store, UnaryOperator<String> keys) {
-    return new Locations(store, S3Settings.NONE, uri -> new Location(store, keys.apply(uri)));
+    return new Locations(store, S3Settings.NONE, uri -> new Location(store, keys.apply(uri)), List::of);
   }
 
   /**
    * Finds the same files, but opens a bucket for a key in another way, and passes each file through
    * a check.
+   *
+   * @param reader names whoever is reading now, whose keys and check those are
    */
   public Locations restricted(
-      BiFunction<String, String, ObjectStore> openBucket, UnaryOperator<Location> check) {
-    return new Locations(own, s3, uri -> check.apply(find(uri, openBucket)));
+      BiFunction<String, String, ObjectStore> openBucket, UnaryOperator<Location> check, Supplier<List<String>> reader) {
+    return new Locations(own, s3, uri -> check.apply(find(uri, openBucket)), reader);
   }
 
-  private Locations(ObjectStore own, S3Settings s3, @Nullable Function<String, Location> resolver) {
+  private Locations(ObjectStore own, S3Settings s3, @Nullable Function<String, Location> resolver, Supplier<List<String>> reader) {
     this.resolver = resolver;
+    this.reader = reader;
     this.own = own;
     this.s3 = s3;
   }
@@ -81,6 +90,10 @@ public final class Locations implements AutoCloseable {
           "\"" + uri + "\" is neither an absolute path nor s3://bucket/key");
     }
     return Path.of(path).normalize();
+  }
+
+  public <T> CacheKey<T> cacheKey(T file) {
+    return new CacheKey<>(reader.get(), file);
   }
 
   public Location resolve(String uri) {

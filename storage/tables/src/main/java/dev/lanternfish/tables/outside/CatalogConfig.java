@@ -1,6 +1,8 @@
 package dev.lanternfish.tables.outside;
 
-import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.google.common.base.Strings;
@@ -31,9 +33,9 @@ public sealed interface CatalogConfig {
    * @param credentialEnv holds {@code id:secret}, which OAuth exchanges for tokens
    * @param tokenUrl null for the catalog's own
    * @param vendedCredentials whether to ask it for the keys to each table's files
-   * @param locations the folders in which its tables' files may lie. Null in the jobs of earlier
-   *     releases
+   * @param templates where its tables' files lie. The jobs of earlier releases have none
    */
+  @JsonIgnoreProperties("locations")
   record IcebergRest(
       String name,
       URI uri,
@@ -43,11 +45,8 @@ public sealed interface CatalogConfig {
       @Nullable URI tokenUrl,
       @Nullable String scope,
       boolean vendedCredentials,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> locations)
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<FolderTemplate> templates)
       implements CatalogConfig {
-    /** Stands among the locations for the folder in which the catalog keeps a table. */
-    public static final String WAREHOUSE = "warehouse";
-
     @Override
     public List<String> address() {
       return List.of(uri.toString(), Strings.nullToEmpty(warehouse));

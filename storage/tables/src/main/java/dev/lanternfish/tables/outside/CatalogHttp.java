@@ -3,6 +3,8 @@ package dev.lanternfish.tables.outside;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNullElse;
 
+import org.apache.iceberg.rest.RESTUtil;
+import java.util.UUID;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -45,6 +47,7 @@ final class CatalogHttp extends BaseHTTPClient {
   private static final int RETRIES = 2;
   private static final int MOST_ERROR_BYTES = 1 << 20;
   private static final ScopedValue<Boolean> WITHOUT_HISTORY = ScopedValue.newInstance();
+  private static final ScopedValue<UUID> IDEMPOTENCY_KEY = ScopedValue.newInstance();
 
   private final URI uri;
   private final Map<String, String> ownHeaders;
@@ -95,6 +98,11 @@ final class CatalogHttp extends BaseHTTPClient {
     return ScopedValue.where(WITHOUT_HISTORY, true).call(step::get);
   }
 
+  /** Iceberg's client makes a new key for each request, and only if the catalog takes such keys. */
+  static void withIdempotencyKey(UUID key, Runnable request) {
+    ScopedValue.where(IDEMPOTENCY_KEY, key).run(request);
+  }
+
   @Override
   public RESTClient withAuthSession(AuthSession other) {
     return new CatalogHttp(uri, ownHeaders, http, other);
@@ -113,6 +121,9 @@ final class CatalogHttp extends BaseHTTPClient {
         HttpHeaders.CONTENT_TYPE,
         body instanceof Map ? "application/x-www-form-urlencoded" : "application/json");
     all.putAll(requireNonNullElse(headers, Map.of()));
+    if (IDEMPOTENCY_KEY.isBound()) {
+      all.replace(RESTUtil.IDEMPOTENCY_KEY_HEADER, IDEMPOTENCY_KEY.get().toString());
+    }
     Map<String, String> query = new HashMap<>(requireNonNullElse(parameters, Map.of()));
     if (WITHOUT_HISTORY.isBound()) {
       query.replace("snapshots", "refs");

@@ -36,7 +36,7 @@ public final class CatalogScanner implements Scanner {
   private static final int CACHED_TABLES = 256;
 
   /**
-   * The table whose files are being opened. All tables share the caches, but not their keys. It is
+   * The table whose files are being opened. It is
    * inherited, since files are sampled on several threads.
    */
   private static final ThreadLocal<IcebergSnapshot> READING = new InheritableThreadLocal<>();
@@ -57,7 +57,9 @@ public final class CatalogScanner implements Scanner {
               IcebergSnapshot table = requireNonNull(READING.get());
               return table.vended() ? vended.open(table, bucket, key) : own.bucket(bucket);
             },
-            file -> folders.requireOf(requireNonNull(READING.get()), confinement.check(file)));
+            // Whether a file exists is told only to a table that may have it.
+            file -> confinement.check(folders.requireOf(requireNonNull(READING.get()), confinement.checkNew(file))),
+            () -> requireNonNull(READING.get()).identity());
     var parquet = new ParquetFiles(files, RangeCache.NONE);
     tables =
         new TableScanner(
@@ -93,7 +95,7 @@ public final class CatalogScanner implements Scanner {
         reading(
             scan,
             () -> {
-              // Another table may have left the file in the caches.
+              // The table may have lost the folder since it left the file in the caches.
               var _ = files.resolve(split.file());
               return tables.open(scan, split);
             });

@@ -2,6 +2,7 @@ package dev.lanternfish.tables.outside;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.UUID;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.SqlException;
@@ -115,6 +116,7 @@ public final class IcebergAppend implements OutsideWrite {
     TableMetadata next = withSnapshot(base.metadata());
     latest = next;
     Snapshot added = next.currentSnapshot();
+    String firstList = open == null ? added.manifestListLocation() : open.manifestList();
     return new OutsideWrite.Request() {
       @Override
       public CommitAttempt attempt() {
@@ -123,7 +125,7 @@ public final class IcebergAppend implements OutsideWrite {
             next.uuid(),
             snapshotId,
             added.sequenceNumber(),
-            open == null ? added.manifestListLocation() : open.manifestList());
+            firstList);
       }
 
       @Override
@@ -131,11 +133,24 @@ public final class IcebergAppend implements OutsideWrite {
         var _ =
             target.ask(
                 client -> {
-                  client.commit(base, next);
+                  if (target.isNew()) {
+                    CatalogHttp.withIdempotencyKey(creationKey(firstList), () -> client.commit(base, next));
+                  } else {
+                    client.commit(base, next);
+                  }
                   return true;
                 });
       }
     };
+  }
+
+  /**
+   * A creation needs only a free name, so a late one could bring back a dropped table. All attempts
+   * that may still arrive therefore share a key, which must be a UUID of version 7.
+   */
+  private UUID creationKey(String firstManifestList) {
+    long bits = Hashing.sha256().hashString(firstManifestList, UTF_8).asLong();
+    return new UUID(target.metadata().lastUpdatedMillis() << 16 | 0x7000, bits >>> 2 | Long.MIN_VALUE);
   }
 
   /** To the other engines' upkeep, the files of a job that was paused for days are orphans. */

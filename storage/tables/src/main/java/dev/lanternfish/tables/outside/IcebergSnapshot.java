@@ -2,8 +2,8 @@ package dev.lanternfish.tables.outside;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableList;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,15 +16,11 @@ import dev.lanternfish.core.LargeStep;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.schema.TableSchema;
 import java.util.List;
-import java.util.Optional;
-import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.SnapshotParser;
 import org.apache.iceberg.TableMetadata;
 import org.apache.iceberg.TableMetadataParser;
 import org.apache.iceberg.TableProperties;
-import org.apache.iceberg.util.LocationUtil;
 
 /**
  * What a plan or a job keeps of a catalog's table. It has the metadata itself, since the catalog's
@@ -34,16 +30,14 @@ import org.apache.iceberg.util.LocationUtil;
  * @param metadata Iceberg's, with only the current snapshot and the properties that scans and
  *     writes need
  * @param staged whether the table is yet to be created
- * @param displaced whether the catalog keeps its metadata elsewhere than at its location
  */
-@JsonIgnoreProperties("folders")
+@JsonIgnoreProperties({"folders", "displaced"})
 record IcebergSnapshot(
     CatalogConfig.IcebergRest catalog,
     OutsideName name,
     boolean vended,
     JsonNode metadata,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean staged,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean displaced) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean staged) {
   private static final int HEAP_PER_CHARACTER = 8;
 
   static ScanSource source(
@@ -56,8 +50,7 @@ record IcebergSnapshot(
                 name,
                 loaded.vended().isPresent(),
                 trimmed(table),
-                loaded.staged(),
-                isDisplaced(table, name)));
+                loaded.staged()));
     String fullName = catalog.name() + "." + name;
     return TableSchema.foreignSource(
             table, fullName, fullName + "#" + Hashing.sha256().hashBytes(json))
@@ -68,43 +61,12 @@ record IcebergSnapshot(
     return Json.read(requireNonNull(source.outside()).getBytes(UTF_8), IcebergSnapshot.class);
   }
 
-  /**
-   * A writer may set any location, so it counts only if the catalog itself has written there. Any
-   * ancestor of the metadata's folder would pass that test, so it must also be the usual one.
-   */
-  private static boolean isDisplaced(TableMetadata table, OutsideName name) {
-    String own = folder(table.location());
-    String file = requireNonNullElse(table.metadataFileLocation(), own + "metadata/");
-    boolean inItsNamespace = !warehouse(own, name).equals(own);
-    return file.contains("/../")
-        || !file.matches(Pattern.quote(own) + (inItsNamespace ? ".*" : "metadata/[^/]*"));
-  }
-
-  private static String folder(String location) {
-    return LocationUtil.stripTrailingSlash(location) + "/";
-  }
-
-  /** Its own folder, if that is proved. */
-  Optional<String> home() {
-    return displaced ? Optional.empty() : Optional.of(folder(metadata.path("location").asText()));
-  }
-
-  /** The folders that a catalog's option stands for. */
-  List<String> foldersIn(List<String> locations) {
-    return locations.stream()
-        .flatMap(
-            folder ->
-                folder.equals(CatalogConfig.IcebergRest.WAREHOUSE)
-                    ? home().stream().map(own -> warehouse(own, name))
-                    : Stream.of(folder))
-        .toList();
-  }
-
-  /** A table's folder, less its namespace and last part if it ends with those. */
-  private static String warehouse(String folder, OutsideName name) {
-    return folder.replaceFirst(
-        "(?<=[^/:])/%s(\\.db)?/[^/]+/$".formatted(Pattern.quote(name.schema().replace('.', '/'))),
-        "");
+  /** The same for all snapshots of a table, and for no two tables that may have different keys. */
+  List<String> identity() {
+    return ImmutableList.<String>builder()
+        .addAll(catalog.address())
+        .add(catalog.name(), name.schema(), name.table(), metadata.path("table-uuid").asText())
+        .build();
   }
 
   private static JsonNode trimmed(TableMetadata table) {

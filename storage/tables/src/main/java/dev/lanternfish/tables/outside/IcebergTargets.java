@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.regex.Pattern;
 import org.apache.iceberg.PartitionSpec;
 
 /** A node's way to write catalogs' Iceberg tables. Thread-safe. */
@@ -24,9 +23,6 @@ public final class IcebergTargets {
   interface Clients {
     <T> CompletableFuture<T> ask(CatalogConfig catalog, Function<OutsideCatalog, T> request);
   }
-
-  /** Catalogs make a table's folder from its name, so these could lead out of the warehouse. */
-  private static final Pattern PATH_LIKE = Pattern.compile("[/\\\\]|^\\.+$");
 
   private final Clients clients;
   private final CatalogScanner scanner;
@@ -46,7 +42,8 @@ public final class IcebergTargets {
             own.restricted(
                 (bucket, key) ->
                     table.vended() ? vended.open(table, bucket, key) : own.bucket(bucket),
-                file -> folders.requireOf(table, confinement.checkNew(file)));
+                file -> folders.requireOf(table, confinement.checkNew(file)),
+ table::identity);
   }
 
   /** Has the catalog choose a new table's location. The table exists only once a write commits. */
@@ -59,7 +56,8 @@ public final class IcebergTargets {
       throw new SqlException(
           SqlState.INVALID_PARAMETER_VALUE, "a catalog's table takes no option but partitioning");
     }
-    if (PATH_LIKE.matcher(name.table()).find()) {
+    // Catalogs make a table's folder from its name.
+    if (FolderTemplate.isPathLike(name.table())) {
       throw new SqlException(
           SqlState.RESERVED_NAME,
           "the name of a catalog's table may not have a slash, or be only dots");

@@ -41,6 +41,7 @@ public final class OutsideCatalogs implements AutoCloseable {
   private final CatalogScanner scanner;
   private final IcebergTargets targets;
   private volatile Function<String, Optional<CatalogConfig>> definitions = _ -> Optional.empty();
+  private volatile Function<String, Map<String, List<String>>> givenFolders = _ -> Map.of();
 
   public OutsideCatalogs(
       ObjectStore store, Locations locations, S3Settings s3, NodeEnvironment node) {
@@ -57,14 +58,17 @@ public final class OutsideCatalogs implements AutoCloseable {
             .build(config -> new Listing(() -> clients.get(config)));
     vended = new VendedBuckets(s3, this::vend);
     var confinement = new Confinement(store, node);
-    var folders = new TableFolders(locations, this::present);
+    var folders = new TableFolders(this::present, name -> givenFolders.apply(name));
     scanner = new CatalogScanner(locations, confinement, folders, vended);
     targets = new IcebergTargets(this::askAsNow, locations, confinement, folders, vended, scanner);
   }
 
-  /** Takes what reads a catalog's newest options by its name. */
-  public void follow(Function<String, Optional<CatalogConfig>> newest) {
+  /** Takes what reads, by a catalog's name, its newest options and its tables' own folders. */
+  public void follow(
+      Function<String, Optional<CatalogConfig>> newest,
+      Function<String, Map<String, List<String>>> folders) {
     definitions = newest;
+    givenFolders = folders;
   }
 
   /** A plan keeps the options that it was made with. Newer ones serve, if they name its system. */

@@ -1,168 +1,128 @@
 package dev.lanternfish.tables.outside;
 
-import static java.util.Objects.requireNonNullElse;
+import static com.google.common.base.Preconditions.checkArgument;
 
-import com.fasterxml.jackson.core.JsonParser;
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import dev.lanternfish.core.Json;
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.SetMultimap;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.outside.CatalogConfig.IcebergRest;
-import java.io.IOException;
-import java.io.InputStream;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
+import java.util.Map;
 import java.util.concurrent.CompletionException;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
-import org.apache.iceberg.TableMetadataParser.Codec;
 
 /**
- * Keeps a catalog's table to the folders that the catalog allows, and out of other tables' folders.
- * Whoever writes a table chooses its paths, which nodes would open with their own keys.
+ * Keeps a catalog's table to the folders that an administrator gave it. Whoever writes a table
+ * chooses its paths, which nodes would open with their own keys, so nothing in its metadata counts.
+ * See journal/whose-files.md.
  */
-final class TableFolders {
-  private static final int MOST_FOLDERS = 100_000;
+public final class TableFolders {
+  /**
+   * @param given the tables that each folder was given to
+   */
+  private record Rules(List<FolderTemplate> templates, SetMultimap<Path, String> given) {
+    /** The deepest given folder that holds the file decides, and otherwise the templates do. */
+    boolean allow(OutsideName table, Path file) {
+      for (Path folder = file.getParent(); folder != null; folder = folder.getParent()) {
+        if (given.containsKey(folder)) {
+          return given.containsEntry(folder, table.toString());
+        }
+      }
+      return templates.stream().anyMatch(template -> template.gives(table, file));
+    }
+  }
 
-  /** Owns a folder with manifests whose catalog keeps the metadata elsewhere. */
-  private static final String UNKNOWN_TABLE = "unknown";
-
-  private final Locations locations;
-  private final AsyncLoadingCache<CatalogConfig, List<String>> allowed;
-
-  /** The UUID of the table that has last written its metadata in a folder. */
-  private final AsyncLoadingCache<String, Optional<String>> owners;
+  private final AsyncLoadingCache<CatalogConfig, Rules> rules;
 
   /**
    * @param present gives a catalog's newest options
+   * @param given gives, for a catalog's name, the folders of each table that has been given some
    */
-  TableFolders(Locations locations, UnaryOperator<CatalogConfig> present) {
-    this.locations = locations;
-    allowed =
+  TableFolders(
+      UnaryOperator<CatalogConfig> present, Function<String, Map<String, List<String>>> given) {
+    rules =
         Caffeine.newBuilder()
             .executor(Thread::startVirtualThread)
             .expireAfterWrite(Duration.ofSeconds(5))
             .buildAsync(
-                planned ->
-                    requireNonNullElse(
-                        ((IcebergRest) present.apply(planned)).locations(),
-                        List.of(IcebergRest.WAREHOUSE)));
-    owners =
-        Caffeine.newBuilder()
-            .executor(Thread::startVirtualThread)
-            .maximumSize(MOST_FOLDERS)
-            .expireAfterWrite(Duration.ofMinutes(1))
-            .buildAsync(this::owner);
+                planned -> {
+                  SetMultimap<Path, String> tables = HashMultimap.create();
+                  given
+                      .apply(planned.name())
+                      .forEach(
+                          (table, folders) ->
+                              folders.forEach(folder -> tables.put(path(folder), table)));
+                  return new Rules(((IcebergRest) present.apply(planned)).templates(), tables);
+                });
+  }
+
+  /** Fails unless a table's option is a list of folders. */
+  public static List<String> parseFolders(String option) {
+    checkArgument(
+        CharMatcher.anyOf("{}").matchesNoneOf(option), "a table takes folders, and no template");
+    return split(option);
+  }
+
+  static List<String> split(String option) {
+    List<String> folders = Splitter.on(',').trimResults().splitToList(option);
+    checkArgument(
+        folders.stream()
+            .allMatch(each -> each.matches("/.*|s3://[^/].*") && !leadsUpward(each)),
+        "expected paths that start with / or s3://, with commas between them");
+    return folders;
   }
 
   /**
    * Fails with 42501 unless the table may have the file. Keys that it came with decide for
    * themselves.
+   *
+   * @param file with any links followed
    */
   Location requireOf(IcebergSnapshot table, Location file) {
     if ((table.vended() && file.isRemote()) || allows(table, file)) {
       return file;
     }
-    // The option may have just been widened.
-    allowed.synchronous().invalidate(table.catalog());
+    // The folder may have just been given.
+    rules.synchronous().invalidate(table.catalog());
     if (allows(table, file)) {
       return file;
     }
     throw new SqlException(
         SqlState.INSUFFICIENT_PRIVILEGE,
-        "permission denied: table \"%s\" names \"%s\", which lies in another table's folder, or outside the locations of catalog \"%s\": add its folder to that option"
-            .formatted(table.name(), file.uri(), table.catalog().name()));
+        ("permission denied: table \"%1$s.%2$s\" names \"%3$s\", which is not in its locations. An administrator can"
+                + " say where the catalog keeps its tables, as in ALTER CATALOG %1$s SET (locations = 's3://lake/{namespace}.db/{table}'),"
+                + " or give this table a folder, with ALTER TABLE %1$s.%2$s SET (locations = '...')")
+            .formatted(table.catalog().name(), table.name(), file.uri()));
   }
 
   private boolean allows(IcebergSnapshot table, Location file) {
-    List<Path> roots = holding(file, table.foldersIn(await(allowed.get(table.catalog()))));
-    if (roots.isEmpty() || file.uri().contains("/../")) {
-      return false;
-    }
-    Path path = path(file.uri());
-    List<Path> home = holding(file, table.home().stream().toList());
-    if (home.stream()
-        .anyMatch(
-            own ->
-                path.startsWith(own.resolve("data")) || path.startsWith(own.resolve("metadata")))) {
-      return true;
-    }
-    return Stream.iterate(
-            path.getParent(),
-            folder -> folder != null && !roots.contains(folder) && !home.contains(folder),
-            Path::getParent)
-        .flatMap(folder -> await(owners.get((file.isRemote() ? "s3:/" : "") + folder)).stream())
-        .allMatch(table.metadata().path("table-uuid").asText()::equals);
-  }
-
-  private static List<Path> holding(Location file, List<String> folders) {
-    return folders.stream()
-        .map(folder -> folder.replaceFirst("^s3[an]:", "s3:"))
-        .filter(folder -> folder.startsWith("s3:") == file.isRemote())
-        .map(TableFolders::path)
-        .filter(path(file.uri())::startsWith)
-        .toList();
-  }
-
-  private static Path path(String uri) {
-    return uri.startsWith("s3:")
-        ? Confinement.normalized(uri)
-        : Confinement.realPath(Locations.localPath(uri));
-  }
-
-  private Optional<String> owner(String folder) {
-    Location metadata = locations.resolve(folder + "/metadata");
-    List<ObjectStore.Listed> files =
-        metadata.store().list(metadata.key() + "/").stream()
-            .filter(file -> file.key().lastIndexOf('/') == metadata.key().length())
-            .toList();
-    return files.stream()
-        .filter(
-            file ->
-                file.key().endsWith(".metadata.json") || file.key().endsWith(".metadata.json.gz"))
-        .max(Comparator.comparing(ObjectStore.Listed::modified))
-        .map(file -> uuidIn(new Location(metadata.store(), file.key()), file.size()))
-        .or(
-            () ->
-                files.stream()
-                    .filter(file -> file.key().endsWith(".avro"))
-                    .findAny()
-                    .map(_ -> UNKNOWN_TABLE));
-  }
-
-  /** Reads no further than it must, since the history that follows can be long. */
-  private static String uuidIn(Location file, long size) {
-    try (InputStream stored = file.stream(size);
-        JsonParser json =
-            Json.MAPPER.createParser(
-                Codec.fromFileName(file.key()) == Codec.GZIP
-                    ? new GZIPInputStream(stored)
-                    : stored)) {
-      json.nextToken();
-      while (json.nextValue() != null && !"table-uuid".equals(json.currentName())) {
-        json.skipChildren();
-      }
-      return json.getValueAsString(UNKNOWN_TABLE);
-    } catch (IOException e) {
-      throw StoreException.damaged(file.uri(), e);
-    }
-  }
-
-  private static <T> T await(CompletableFuture<T> loading) {
     try {
-      return loading.join();
+      return !leadsUpward(file.uri())
+          && rules.get(table.catalog()).join().allow(table.name(), path(file.uri()));
     } catch (CompletionException e) {
       throw SqlException.from(e);
     }
+  }
+
+  /** Some S3 services resolve dots, and backslashes, as a file system does, and others do not. */
+  private static boolean leadsUpward(String uri) {
+    return Splitter.on(CharMatcher.anyOf("/\\")).splitToStream(uri).anyMatch(".."::equals);
+  }
+
+  /** One spelling for each file or folder. Only those in S3 are relative. */
+  static Path path(String uri) {
+    return uri.startsWith("s3:")
+        ? Path.of("s3", uri.substring("s3:".length())).normalize()
+        : Confinement.realPath(Locations.localPath(uri));
   }
 }

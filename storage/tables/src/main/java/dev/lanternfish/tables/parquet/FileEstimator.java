@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.parquet;
 
+import dev.lanternfish.tables.io.Locations.CacheKey;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -63,7 +64,7 @@ public final class FileEstimator {
   public record Candidate(ScanSource.File file, long rows) {}
 
   private final ParquetFiles parquet;
-  private final Cache<Sampled, Sample> samples =
+  private final Cache<CacheKey<Sampled>, Sample> samples =
       Caffeine.newBuilder().maximumSize(CACHED_SAMPLES).build();
 
   public FileEstimator(ParquetFiles parquet) {
@@ -89,7 +90,7 @@ public final class FileEstimator {
         scan.columns().stream()
             .filter(position -> position >= 0)
             .map(columns::get)
-            .filter(column -> !samples.asMap().containsKey(new Sampled(largest, column.field())))
+            .filter(column -> !samples.asMap().containsKey(parquet.cacheKey(new Sampled(largest, column.field()))))
             .toList();
     Lists.partition(unsampled, COLUMNS_AT_ONCE)
         .forEach(some -> Requests.forEach(some, column -> cached(largest, column)));
@@ -114,7 +115,7 @@ public final class FileEstimator {
   }
 
   private Sample cached(ScanSource.File file, FileColumn column) {
-    return samples.get(new Sampled(file, column.field()), _ -> sample(file, column));
+    return samples.get(parquet.cacheKey(new Sampled(file, column.field())), _ -> sample(file, column));
   }
 
   private static boolean reads(Expr expr, int column) {

@@ -2,6 +2,7 @@ package dev.lanternfish.tables.parquet;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.lanternfish.tables.io.Locations.CacheKey;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
@@ -65,18 +66,18 @@ public final class ParquetFiles {
 
   private final Locations locations;
   private final RangeCache cache;
-  private final Cache<ScanSource.File, Footer> footers =
+  private final Cache<CacheKey<ScanSource.File>, Footer> footers =
       CountedCaches.named("footers")
           .maximumWeight(CACHED_COLUMN_CHUNKS)
-          .<ScanSource.File, Footer>weigher((_, footer) -> weight(footer))
+          .<CacheKey<ScanSource.File>, Footer>weigher((_, footer) -> weight(footer))
           .build();
 
   /** Those of which that cache can keep few, while anyone holds them. */
-  private final Cache<ScanSource.File, Footer> largeInUse =
+  private final Cache<CacheKey<ScanSource.File>, Footer> largeInUse =
       Caffeine.newBuilder().weakValues().build();
 
   /** Holds the last that it cannot keep at all, or each of its splits would read it again. */
-  private final Cache<ScanSource.File, Footer> lastOversize =
+  private final Cache<CacheKey<ScanSource.File>, Footer> lastOversize =
       Caffeine.newBuilder()
           .expireAfterWrite(Duration.ofSeconds(10))
           .scheduler(Scheduler.systemScheduler())
@@ -93,11 +94,11 @@ public final class ParquetFiles {
           .<ScanSource.File, Slice>weigher((_, bytes) -> bytes.length())
           .build();
 
-  private final Cache<ScanSource.File, PageIndexes> indexes =
+  private final Cache<CacheKey<ScanSource.File>, PageIndexes> indexes =
       CountedCaches.named("page_indexes")
           .maximumWeight(CACHED_INDEX_BYTES)
-          .<ScanSource.File, PageIndexes>weigher(
-              (file, read) -> file.uri().length() + read.retainedBytes())
+          .<CacheKey<ScanSource.File>, PageIndexes>weigher(
+              (key, read) -> key.file().uri().length() + read.retainedBytes())
           .build();
 
   public ParquetFiles(Locations locations, RangeCache cache) {
@@ -115,6 +116,10 @@ public final class ParquetFiles {
     return cachedFooter(file);
   }
 
+  public <T> CacheKey<T> cacheKey(T file) {
+    return locations.cacheKey(file);
+  }
+
   private static int weight(Footer footer) {
     return (footer.rowGroups().size() + 1) * footer.schema().getFieldCount()
         + footer.checksums().map(Checksums::retainedBytes).orElse(0) / 1024;
@@ -122,10 +127,10 @@ public final class ParquetFiles {
 
   private Footer cachedFooter(ScanSource.File file) {
     Footer footer =
-        footers.getIfPresent(file) instanceof Footer usual ? usual : largeInUse.getIfPresent(file);
+        footers.getIfPresent(cacheKey(file)) instanceof Footer usual ? usual : largeInUse.getIfPresent(cacheKey(file));
     if (footer == null) {
       footer = readFooter(file, cacheFor(file));
-      footers.put(file, footer);
+      footers.put(cacheKey(file), footer);
     }
     return footer;
   }
@@ -137,7 +142,7 @@ public final class ParquetFiles {
     try {
       Requests.forEach(
           files.stream()
-              .filter(file -> isSmall(file) && !footers.asMap().containsKey(file))
+              .filter(file -> isSmall(file) && !footers.asMap().containsKey(cacheKey(file)))
               .toList(),
           this::cachedFooter);
     } catch (SqlException _) {
@@ -150,7 +155,7 @@ public final class ParquetFiles {
     boolean small = isSmall(file);
     CompletableFuture<Boolean> done = new CompletableFuture<>();
     if (small
-        && !footers.asMap().containsKey(file)
+        && !footers.asMap().containsKey(cacheKey(file))
         && prefetching.putIfAbsent(file, done) == null) {
       Thread.startVirtualThread(
           () -> {
@@ -206,7 +211,7 @@ public final class ParquetFiles {
       StoreDataSource source =
           new StoreDataSource(tail, location, file, checksums, RangeCache.NONE);
       step.expect(HEAP_PER_FOOTER_BYTE * footerBytes(tail, file.bytes()));
-      if (largeInUse.getIfPresent(file) instanceof Footer readMeanwhile) {
+      if (largeInUse.getIfPresent(cacheKey(file)) instanceof Footer readMeanwhile) {
         return readMeanwhile;
       }
       Footer footer =
@@ -216,11 +221,11 @@ public final class ParquetFiles {
               file.uri());
       tail.keep();
       if (weight(footer) > CACHED_COLUMN_CHUNKS / 16) {
-        largeInUse.put(file, footer);
+        largeInUse.put(cacheKey(file), footer);
       }
       if (weight(footer) > CACHED_COLUMN_CHUNKS) {
         lastOversize.invalidateAll();
-        lastOversize.put(file, footer);
+        lastOversize.put(cacheKey(file), footer);
       }
       if (isSmall(file)) {
         smallFiles.put(file, tail.bytes());
@@ -341,17 +346,17 @@ public final class ParquetFiles {
   /** Fetches the footers and page indexes that are not yet known, side by side. */
   public void prefetchIndexes(List<ScanSource.File> files) {
     Requests.forEach(
-        files.stream().filter(file -> !indexes.asMap().containsKey(file)).toList(), this::indexes);
+        files.stream().filter(file -> !indexes.asMap().containsKey(cacheKey(file))).toList(), this::indexes);
   }
 
   PageIndexes indexes(ScanSource.File file) {
-    PageIndexes read = indexes.getIfPresent(file);
+    PageIndexes read = indexes.getIfPresent(cacheKey(file));
     if (read == null) {
       Footer footer = footer(file);
       try (StoreDataSource source = open(file, footer)) {
         read = PageIndexes.read(footer, source);
       }
-      indexes.put(file, read);
+      indexes.put(cacheKey(file), read);
     }
     return read;
   }

@@ -3,6 +3,7 @@ package dev.lanternfish.tables.outside;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.List;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.ObjectStores;
 import dev.lanternfish.store.S3Settings;
@@ -24,7 +25,7 @@ class ConfinementTest {
   private final Locations confined =
       locations.restricted(
           (bucket, _) -> locations.bucket(bucket),
-          new Confinement(store, NodeEnvironment.NONE)::check);
+          new Confinement(store, NodeEnvironment.NONE)::check, List::of);
 
   @ParameterizedTest
   @ValueSource(

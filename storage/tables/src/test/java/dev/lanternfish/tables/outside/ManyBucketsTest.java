@@ -153,11 +153,10 @@ class ManyBucketsTest {
 
   private static IcebergSnapshot table(String name) {
     return new IcebergSnapshot(
-        new CatalogConfig.IcebergRest("lake", endpoint, null, null, null, null, null, true, null),
+        new CatalogConfig.IcebergRest("lake", endpoint, null, null, null, null, null, true, List.of()),
         new OutsideName("db", name),
         true,
         Json.MAPPER.createObjectNode(),
-        false,
         false);
   }
 

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.io.Resources;
 import com.google.common.base.Joiner;
 import com.google.common.base.Splitter;
 import com.google.common.collect.Streams;
@@ -103,8 +104,17 @@ class IcebergCatalogTest {
   }
 
   private static String catalogSql(String name, String options) {
-    return "CREATE CATALOG %s WITH (type = 'iceberg_rest', uri = '%s', %s)"
-        .formatted(name, lake.uri(), options);
+    return "CREATE CATALOG %s WITH (type = 'iceberg_rest', uri = '%s', locations = '%s', %s)"
+        .formatted(name, lake.uri(), lake.template, options);
+  }
+
+  private static void give(String table, Object... folders) throws SQLException {
+    admin.run(
+        "ALTER TABLE %s SET (locations = '%s')".formatted(table, Joiner.on(", ").join(folders)));
+  }
+
+  private static Path folder(String name) {
+    return files.resolve("lake").resolve(name);
   }
 
   static String rows(Sql session, String query) throws SQLException {
@@ -186,6 +196,8 @@ class IcebergCatalogTest {
             "GRANT SELECT ON lake.support.tickets TO ana",
             "ALTER TABLE lake.support.granted ALTER body RESET (models)",
             catalogSql("hers", "token_env = 'LAKE_TOKEN'"),
+            "ALTER TABLE lake.support.granted SET (locations = '/tmp')",
+            "ALTER TABLE lake.support.granted RESET (locations)",
             "ALTER CATALOG lake RESET (warehouse)",
             "DROP CATALOG lake")) {
       assertFails(ana, forbidden, "42501");
@@ -531,6 +543,8 @@ class IcebergCatalogTest {
         .isEqualTo("300001");
     assertNotKept(cluster, secret);
     createCatalog("own_keys", "token_env = 'LAKE_TOKEN', vended_credentials = 'off'");
+    assertFails(admin, "SELECT sum(id) FROM own_keys.support.remote", "42501");
+    give("own_keys.support.remote", "s3://%s/remote".formatted(Minio.BUCKET));
     assertFails(admin, "SELECT sum(id) FROM own_keys.support.remote", "58030")
         .hasMessageContaining("403");
   }
@@ -543,15 +557,78 @@ class IcebergCatalogTest {
         pq.write_table(pa.table({'id': [2]}), '%1$s/private.parquet')
         make('support.importing', {'id': [1]}).add_files(['file://%1$s/private.parquet'])"""
             .formatted(exports));
-    createCatalog(
-        "wider", "token_env = 'LAKE_TOKEN', locations = 'warehouse, %s'".formatted(exports));
+    createCatalog("wider", "token_env = 'LAKE_TOKEN'");
+    give("wider.support.importing", exports);
 
     assertThat(rows(admin, "SELECT sum(id) FROM wider.support.importing")).isEqualTo("3");
+    String given = "SELECT * FROM system.table_locations WHERE catalog_name = 'wider'";
+    assertThat(rows(admin, given)).isEqualTo("wider|support.importing|" + exports);
+    assertThat(rows(ana, given)).isEmpty();
     assertFails(admin, "SELECT sum(id) FROM lake.support.importing", "42501")
-        .hasMessageContaining("locations");
-    admin.run("ALTER CATALOG wider RESET (locations)");
-    assertFails(admin, "SELECT sum(id) FROM wider.support.importing", "42501");
+        .hasMessageContaining("ALTER TABLE lake.support.importing SET (locations");
+    admin.run("ALTER TABLE wider.support.importing RESET (locations)");
+    awaitRefusal("SELECT sum(id) FROM wider.support.importing");
     admin.run("DROP CATALOG wider");
+  }
+
+  /** Each node keeps what it knows of folders for 5 s. */
+  private static void awaitRefusal(String query) {
+    await().untilAsserted(() -> assertFails(admin, query, "42501"));
+  }
+
+  @Test
+  void withoutATemplateNoFileIsReadOrWritten() throws Exception {
+    createCatalog("bare", "token_env = 'LAKE_TOKEN'");
+    admin.run("ALTER CATALOG bare RESET (locations)");
+
+    assertFails(admin, "TABLE bare.support.tickets", "42501")
+        .hasMessageContaining("ALTER CATALOG bare SET (locations");
+    assertFails(admin, "CREATE TABLE bare.support.more AS SELECT 1 AS id", "42501");
+
+    admin.run("ALTER CATALOG bare SET (locations = '%s')".formatted(lake.template));
+    assertThat(admin.rows("TABLE bare.support.tickets")).hasSize(3);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CATALOG lake SET (locations = 'warehouse')",
+        "CATALOG lake SET (locations = 's3://lake/imports')",
+        "CATALOG lake SET (locations = 's3://lake/{table}')",
+        "CATALOG lake SET (locations = 's3://lake/{namespace}_{table}')",
+        "CATALOG lake SET (locations = 's3://lake/{namespace}/../{table}')",
+        "CATALOG lake SET (locations = '/a/{namespace}/{table}, /a/hr/{namespace}/{table}')",
+        "TABLE lake.support.tickets SET (locations = 's3://lake/{namespace}/{table}')",
+        "TABLE lake.support.tickets SET (locations = 'imports')",
+        "TABLE lake.support.tickets SET (location = '/imports')"
+      })
+  void locationsThatDoNotSayWhoseAFolderIsAreRefused(String change) {
+    assertFails(admin, "ALTER " + change, "22023");
+  }
+
+  @Test
+  void whateverAWriterPutsInMetadataNoOtherTablesFileIsRead() throws Exception {
+    createCatalog("owned", "token_env = 'LAKE_TOKEN'");
+    String script = Resources.toString(Resources.getResource("foreign-files.py"), UTF_8);
+    List<String> steps =
+        lake.python("seed = %d\n%s".formatted(Long.getLong("seed", 1), script))
+            .lines()
+            .filter(line -> line.contains(" -> "))
+            .toList();
+
+    assertThat(steps).hasSizeGreaterThan(60);
+    for (String step : steps) {
+      List<String> parts = Splitter.on(" -> ").splitToList(step);
+      String expected = parts.getLast();
+      if (expected.equals("done")) {
+        admin.run(parts.getFirst());
+      } else if (expected.startsWith("refuses ")) {
+        assertFails(admin, parts.getFirst(), "42501")
+            .hasMessageContaining(expected.substring("refuses ".length()));
+      } else {
+        assertThat(rows(admin, parts.getFirst())).as(step).isEqualTo(expected);
+      }
+    }
   }
 
   @Test
@@ -667,16 +744,12 @@ class IcebergCatalogTest {
       assertThat(rows(admin, "SELECT sum(id) FROM lake.support.payroll")).isEqualTo("2");
       assertFails(ana, "SELECT sum(id) FROM lake.support.borrower", "42501");
 
-      createCatalog(
-          "sharing",
-          "token_env = 'LAKE_TOKEN', locations = 'warehouse, %s'"
-              .formatted(
-                  URI.create(
-                          lake.catalog
-                              .loadTable(TableIdentifier.of("support", "payroll"))
-                              .location())
-                      .getPath()));
+      createCatalog("sharing", "token_env = 'LAKE_TOKEN'");
+      give("sharing.support.borrower", folder("support/payroll"));
       assertThat(rows(admin, "SELECT sum(id) FROM sharing.support.borrower")).isEqualTo("3");
+      assertFails(admin, "SELECT sum(id) FROM sharing.support.payroll", "42501");
+      give("sharing.support.payroll", folder("support/payroll"));
+      assertThat(rows(admin, "SELECT sum(id) FROM sharing.support.payroll")).isEqualTo("2");
       admin.run("DROP CATALOG sharing");
     } finally {
       admin.run("REVOKE SELECT ON lake.support.borrower FROM ana");
@@ -690,7 +763,7 @@ class IcebergCatalogTest {
         import os
         shops = lake.create_table('support.shops', pa.schema([('shop', pa.int64()), ('n', pa.int64())]))
         for shop in 1, 2:
-            folder = os.path.join('/', shops.location().removeprefix('file:').lstrip('/'), str(shop))
+            folder = os.path.join('/', shops.location().removeprefix('file:').lstrip('/'), 'data', str(shop))
             os.makedirs(folder)
             pq.write_table(pa.table({'shop': [shop] * 200, 'n': list(range(200))}), folder + '/part-0.parquet')
             shops.add_files([f'file://{folder}/part-0.parquet'])""");
@@ -739,40 +812,40 @@ class IcebergCatalogTest {
   void aMovedTableKeepsTheFilesInItsFormerFolder() throws Exception {
     lake.python("make('support.mover', {'id': [1]})");
     var table = lake.catalog.loadTable(TableIdentifier.of("support", "mover"));
-    Path namespace = Path.of(URI.create(table.location())).getParent();
-    // Most catalogs write this file, which ours keeps in memory.
-    Files.writeString(
-        namespace.resolve("mover/metadata/00001.metadata.json"),
-        TableMetadataParser.toJson(((BaseTable) table).operations().current()));
     table.updateLocation().setLocation(table.location() + "_moved").commit();
-    createCatalog("moving", "token_env = 'LAKE_TOKEN', locations = '%s'".formatted(namespace));
 
-    assertThat(rows(admin, "SELECT sum(id) FROM moving.support.mover")).isEqualTo("1");
-    admin.run("DROP CATALOG moving");
+    assertThat(rows(admin, "SELECT sum(id) FROM lake.support.mover")).isEqualTo("1");
   }
 
-  @KnownBug("Z3541")
   @Test
   void aTableGivesNoFileThatAnotherHasImported() throws Exception {
     lake.python(
         """
         first = make('support.importer', {'id': [1]})
-        path = first.location() + '-import.parquet'
+        path = first.location().removesuffix('importer') + 'imports/1.parquet'
+        os.makedirs(os.path.dirname(path.removeprefix('file://')))
         pq.write_table(pa.table({'id': [2]}), path)
         first.add_files([path])
         make('support.follower', {'id': [1]}).add_files([path])""");
 
     assertFails(admin, "SELECT sum(id) FROM lake.support.follower", "42501");
+    give("lake.support.importer", folder("support/imports"));
+    assertThat(rows(admin, "SELECT sum(id) FROM lake.support.importer")).isEqualTo("3");
+    assertFails(admin, "SELECT sum(id) FROM lake.support.follower", "42501");
   }
 
   @Test
-  void aRenamedTableMayKeepItsDataAndMetadataInFoldersOfItsChoice() throws Exception {
+  void aRenamedTableIsGivenTheFoldersOfItsDataAndMetadata() throws Exception {
     lake.python(
         """
         home = make('support.anchor', {'id': [0]}).location().removesuffix('anchor')
         make('support.choosy', {'id': [1]}, properties={
             'write.metadata.path': home + 'choosy/meta', 'write.data.path': home + 'choosy-data'})
         lake.rename_table('support.choosy', 'support.chosen')""");
+
+    assertFails(admin, "SELECT sum(id) FROM lake.support.chosen", "42501");
+
+    give("lake.support.chosen", folder("support/choosy"), folder("support/choosy-data"));
 
     assertThat(rows(admin, "SELECT sum(id) FROM lake.support.chosen")).isEqualTo("1");
   }

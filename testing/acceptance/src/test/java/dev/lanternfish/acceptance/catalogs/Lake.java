@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.catalogs;
 
+import org.apache.iceberg.rest.responses.ConfigResponse;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.acceptance.execution.Python;
 import dev.lanternfish.core.Json;
@@ -57,6 +58,12 @@ public final class Lake implements AutoCloseable {
   public static final String TOKEN = "a-lasting-token";
   static final String CLIENT_SECRET = "a-client-secret";
 
+  /** The name of a warehouse for which it says that it takes idempotency keys. */
+  public static final String IDEMPOTENT = "idempotent";
+
+  /** Where it keeps its tables, as a catalog's {@code locations} says that. */
+  public final String template;
+
   public volatile Gate gate = IntSupplier::getAsInt;
   final AtomicInteger logins = new AtomicInteger();
   final AtomicInteger requests = new AtomicInteger();
@@ -84,6 +91,7 @@ public final class Lake implements AutoCloseable {
   private volatile CompletableFuture<Boolean> answering = CompletableFuture.completedFuture(true);
 
   public Lake(Path warehouse) throws Exception {
+    template = warehouse + "/{namespace}/{table}";
     catalog.initialize("lake", Map.of("warehouse", "file://" + warehouse));
     var context = new ServletContextHandler();
     context.addServlet(new RESTCatalogServlet(new Adapter()), "/*");
@@ -232,6 +240,16 @@ public final class Lake implements AutoCloseable {
           request.body() instanceof UpdateTableRequest
               ? commit(request, type, errors)
               : super.execute(request, type, errors, headers);
+      if (response instanceof ConfigResponse config
+          && IDEMPOTENT.equals(request.queryParameters().get("warehouse"))) {
+        return type.cast(
+            ConfigResponse.builder()
+                .withDefaults(config.defaults())
+                .withOverrides(config.overrides())
+                .withEndpoints(config.endpoints())
+                .withIdempotencyKeyLifetime("PT30M")
+                .build());
+      }
       if (!(response instanceof LoadTableResponse loaded)) {
         return response;
       }

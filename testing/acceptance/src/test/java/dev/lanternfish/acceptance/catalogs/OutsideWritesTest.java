@@ -76,8 +76,8 @@ class OutsideWritesTest {
     cluster = TestCluster.start(2, 2, shape -> shape, environment).withModels(1_000);
     admin = cluster.connect();
     admin.run(
-        "CREATE CATALOG lake WITH (type = 'iceberg_rest', uri = '%s', token_env = 'LAKE_TOKEN')"
-            .formatted(lake.uri()));
+        "CREATE CATALOG lake WITH (type = 'iceberg_rest', uri = '%s', token_env = 'LAKE_TOKEN', locations = '%s')"
+            .formatted(lake.uri(), lake.template));
     admin.run("CREATE USER ana PASSWORD 'her-long-password'");
     ana =
         new Sql(
@@ -95,6 +95,12 @@ class OutsideWritesTest {
 
   private static String rows(String query) throws SQLException {
     return IcebergCatalogTest.rows(admin, query);
+  }
+
+  private static void giveFolder(String table, String formerName) throws SQLException {
+    admin.run(
+        "ALTER TABLE lake.support.%s SET (locations = '%s')"
+            .formatted(table, files.resolve("lake/support/" + formerName)));
   }
 
   private static void createEmpty(String table) throws SQLException {
@@ -397,6 +403,7 @@ class OutsideWritesTest {
         .isEqualTo("body");
     lake.catalog.renameTable(
         TableIdentifier.of("support", "copied"), TableIdentifier.of("support", "moved"));
+    giveFolder("moved", "copied");
     assertFails(admin, "SELECT ai_summarize(body) FROM lake.support.moved", "42501");
     admin.run("SELECT ai_summarize(title) FROM lake.support.moved");
   }
@@ -455,8 +462,8 @@ class OutsideWritesTest {
     admin.run("DROP JOB IF EXISTS drill");
     admin.run("DROP CATALOG IF EXISTS moved");
     admin.run(
-        "CREATE CATALOG moved WITH (type = 'iceberg_rest', uri = '%s', token_env = 'LAKE_TOKEN')"
-            .formatted(lake.uri()));
+        "CREATE CATALOG moved WITH (type = 'iceberg_rest', uri = '%s', token_env = 'LAKE_TOKEN', locations = '%s')"
+            .formatted(lake.uri(), lake.template));
     cluster.gateway().configure(Map.of("stalled", true));
     admin.run(
         "SUBMIT JOB drill AS %s SELECT 0 AS id, ai_summarize('%1$s') AS body".formatted(write));
@@ -541,6 +548,7 @@ class OutsideWritesTest {
     } else {
       assertFails(admin, insert, "08007");
     }
+    giveFolder(kind + "_moved", kind);
     assertThat(rows("TABLE lake.support." + kind + "_moved")).isEqualTo("1|one");
   }
 
@@ -559,6 +567,7 @@ class OutsideWritesTest {
 
     assertFails(admin, "CREATE TABLE lake.support.fresh AS SELECT 1", "08007");
     assertFails(admin, "TABLE lake.support.fresh", "42P01");
+    giveFolder("published", "fresh");
     assertThat(rows("TABLE lake.support.published")).isEqualTo("1");
   }
 
@@ -647,8 +656,8 @@ class OutsideWritesTest {
   void aJobUsesItsCatalogsNewTokenForItsKeysAndItsCommit() throws Exception {
     lake.issue(PASSING_TOKEN);
     admin.run(
-        "CREATE CATALOG rotated WITH (type = 'iceberg_rest', uri = '%s', token_env = 'PASSING_TOKEN')"
-            .formatted(lake.uri()));
+        "CREATE CATALOG rotated WITH (type = 'iceberg_rest', uri = '%s', token_env = 'PASSING_TOKEN', locations = '%s')"
+            .formatted(lake.uri(), lake.template));
     createEmpty("rotating");
     lake.catalog
         .loadTable(TableIdentifier.of("support", "rotating"))
@@ -679,8 +688,8 @@ class OutsideWritesTest {
   @Test
   void aWriteThatIsUnderWayIsNotCommittedAtAFormerAddress() throws Exception {
     admin.run(
-        "CREATE CATALOG leaving WITH (type = 'iceberg_rest', uri = '%s', token_env = 'LAKE_TOKEN')"
-            .formatted(lake.uri()));
+        "CREATE CATALOG leaving WITH (type = 'iceberg_rest', uri = '%s', token_env = 'LAKE_TOKEN', locations = '%s')"
+            .formatted(lake.uri(), lake.template));
     createEmpty("deserted");
     try (Sql writer = cluster.connect()) {
       writer.run("BEGIN; INSERT INTO leaving.support.deserted VALUES (1, 'a')");

@@ -75,14 +75,14 @@ class OutsideInputsTest {
     try (Sql admin = cluster.connect()) {
       admin.run(
           """
-          CREATE CATALOG lake WITH (type = 'iceberg_rest', uri = '%s', token_env = 'LAKE_TOKEN');
+          CREATE CATALOG lake WITH (type = 'iceberg_rest', uri = '%s', token_env = 'LAKE_TOKEN', locations = '%s');
           CREATE CATALOG ops WITH (type = 'postgres', uri = 'postgresql://%s@127.0.0.1:%s/postgres', password_env = 'OPS_PASSWORD');
           CREATE LOCATION inputs WITH (url = '%s');
           CREATE USER bystander PASSWORD 'a-long-password';
           CREATE TABLE numbers AS SELECT generate_series(1, 1000) AS n;
           GRANT SELECT ON numbers TO bystander
           """
-              .formatted(lake.uri(), login.get("PGUSER"), login.get("PGPORT"), files));
+              .formatted(lake.uri(), lake.template, login.get("PGUSER"), login.get("PGPORT"), files));
     }
   }
 

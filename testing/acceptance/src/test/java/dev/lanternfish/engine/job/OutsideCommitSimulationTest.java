@@ -2,6 +2,8 @@ package dev.lanternfish.engine.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.lanternfish.tables.outside.FolderTemplate;
 import dev.lanternfish.acceptance.catalogs.Lake;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
@@ -123,6 +125,20 @@ class OutsideCommitSimulationTest {
     assertThat(night.landings).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4, 5, 6, 7, 8, 9})
+  void norDoesItUnderAnyFaultsIfTheCatalogTakesIdempotencyKeys(int seed) {
+    Night night = new Night(4 * seed, true);
+    // The first request is held until the table has been created and dropped.
+    night.holdsFirstRequest = true;
+    String ending = night.play();
+    lake.catalog.dropTable(night.table, false);
+
+    night.held.forEach(Runnable::run);
+
+    assertThat(night.landings).as("%s after %s", ending, night.history).isOne();
+  }
+
   /** A seed that 4 divides creates its table. */
   @ParameterizedTest
   @CsvSource({
@@ -166,6 +182,7 @@ class OutsideCommitSimulationTest {
 
   private static final class Night {
     private final Random random;
+    private final boolean idempotent;
     private final Catalog store;
     private final TableIdentifier table;
     private IcebergTarget target;
@@ -173,6 +190,8 @@ class OutsideCommitSimulationTest {
     private final List<Runnable> delayed = new ArrayList<>();
     private final List<String> history = new ArrayList<>();
     private final Queue<String> scripted = new ArrayDeque<>();
+    private final List<Runnable> held = new ArrayList<>();
+    private boolean holdsFirstRequest;
     private int faultsLeft;
     private int landings;
     private boolean startedBeforeBackup = true;
@@ -181,13 +200,18 @@ class OutsideCommitSimulationTest {
     private boolean evidenceRemoved;
 
     Night(int seed) {
+      this(seed, false);
+    }
+
+    Night(int seed, boolean idempotent) {
+      this.idempotent = idempotent;
       random = new Random(seed * 7919L);
       faultsLeft = random.nextInt(2, 14);
       history.add("seed " + seed);
       var memory = new InMemoryStore();
       var _ = Catalogs.init(memory);
       store = new Catalog(memory);
-      table = TableIdentifier.of("sim", "t" + seed);
+      table = TableIdentifier.of("sim", (idempotent ? "i" : "t") + seed);
       target = storage.catalogs().targets().of((ScanSource.Table) pin(seed % 4 == 0));
       try (PageSink sink = target.sink()) {
         sink.append(new Page(new LongArrayBlock(1, Optional.empty(), new long[] {seed})));
@@ -195,9 +219,9 @@ class OutsideCommitSimulationTest {
       }
     }
 
-    private static CatalogConfig.IcebergRest config() {
+    private CatalogConfig.IcebergRest config() {
       return new CatalogConfig.IcebergRest(
-          "lake", URI.create(lake.uri()), null, "TOKEN", null, null, null, false, null);
+          "lake", URI.create(lake.uri()), idempotent ? Lake.IDEMPOTENT : null, "TOKEN", null, null, null, false, FolderTemplate.parseAll(lake.template));
     }
 
     private ScanSource pin(boolean isNew) {
@@ -358,11 +382,18 @@ class OutsideCommitSimulationTest {
     private int carry(IntSupplier request) {
       IntSupplier counted =
           () -> {
+            boolean existed = lake.catalog.tableExists(table);
             int status = request.getAsInt();
+            // Under a key that it knows, a catalog repeats its reply, and does nothing.
+            boolean repeated = idempotent && existed == lake.catalog.tableExists(table);
             history.add("arrives: " + status);
-            landings += status == 200 ? 1 : 0;
+            landings += status == 200 && !repeated ? 1 : 0;
             return status;
           };
+      if (holdsFirstRequest && held.isEmpty()) {
+        held.add(() -> history.add("held: " + counted.getAsInt()));
+        return 504;
+      }
       meanwhile();
       int status =
           switch (draw(

@@ -43,8 +43,8 @@ public final class LakeBench implements Callable<Integer> {
         Sql sql = rig.connect()) {
       serve(server, warehouse);
       sql.run(
-          "CREATE CATALOG lake WITH (type = 'iceberg_rest', uri = 'http://127.0.0.1:%d')"
-              .formatted(server.getURI().getPort()));
+          "CREATE CATALOG lake WITH (type = 'iceberg_rest', uri = 'http://127.0.0.1:%d', locations = '%s/{namespace}/{table}')"
+              .formatted(server.getURI().getPort(), warehouse));
       sql.run(
           "CREATE TABLE lake.support.tickets WITH (partitioning = 'month(created_at)') AS TABLE tickets");
       var _ = run(rig, sql, "lake.support", "warm_up");
