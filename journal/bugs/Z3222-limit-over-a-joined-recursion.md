@@ -8,4 +8,4 @@ Nor did it sort a series that is joined to `VALUES`, which a tester had left as 
 
 Such a list now [streams past its joins](../streamed-lists.md). Only the first test was run without the fix. No tester has tried the fix.
 
-Still open: [Z3563](Z3563-long-list-in-second-place.md).
+The rest is [Z3563](Z3563-long-list-in-second-place.md).

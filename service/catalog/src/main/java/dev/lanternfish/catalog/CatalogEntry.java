@@ -4,11 +4,8 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.annotation.JsonSetter;
-import dev.lanternfish.tables.outside.TableFolders;
-import dev.lanternfish.tables.outside.FolderTemplate;
-import java.util.TreeMap;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Ints;
 import dev.lanternfish.catalog.settings.Options;
@@ -17,12 +14,15 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.outside.CatalogConfig;
+import dev.lanternfish.tables.outside.FolderTemplate;
 import dev.lanternfish.tables.outside.OutsideName;
+import dev.lanternfish.tables.outside.TableFolders;
 import dev.lanternfish.tables.postgres.PostgresServer;
 import dev.lanternfish.tables.text.Loss;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.UUID;
 
 /**

@@ -133,8 +133,9 @@ public final class Node implements AutoCloseable {
     LocationFiles.OF_THIS_NODE.set(storage.locationFiles());
     storage
         .catalogs()
-        .follow(name -> CatalogEntry.configIn(new CatalogView(catalog.snapshot()), name),
- name -> CatalogEntry.foldersIn(new CatalogView(catalog.snapshot()), name));
+        .follow(
+            name -> CatalogEntry.configIn(new CatalogView(catalog.snapshot()), name),
+            name -> CatalogEntry.foldersIn(new CatalogView(catalog.snapshot()), name));
     StoreIdentity.firstLocation(catalog.cached()).ifPresent(storage::wasFirstAt);
     MemoryPool memory = new MemoryPool(config.memory().operatorBytes());
 

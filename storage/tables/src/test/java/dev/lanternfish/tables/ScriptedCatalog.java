@@ -2,7 +2,6 @@ package dev.lanternfish.tables;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.List;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.lanternfish.core.SqlException;
@@ -13,6 +12,7 @@ import java.io.IOException;
 import java.io.OutputStreamWriter;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.util.List;
 import java.util.concurrent.CompletionException;
 
 /** A REST catalog with one empty table, whose reply is written as it is sent. */
@@ -39,7 +39,8 @@ final class ScriptedCatalog implements AutoCloseable {
       return storage
           .catalogs()
           .table(
-              new CatalogConfig.IcebergRest("lake", uri, null, null, null, null, null, false, List.of()),
+              new CatalogConfig.IcebergRest(
+                  "lake", uri, null, null, null, null, null, false, List.of()),
               new OutsideName("db", "t"))
           .join();
     } catch (CompletionException e) {

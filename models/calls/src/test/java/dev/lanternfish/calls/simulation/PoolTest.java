@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
+import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.knownbugs.KnownBug;
 import java.util.List;
@@ -391,10 +392,26 @@ class PoolTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z3520")
-  void aLoneGatewaysSpellOfRefusalsFailsNoRow() {
+  void aLoneGatewaysRefusalsAreReportedAndTheNextStatementAsksAgain() {
     gateway.refuses = arrival -> arrival.at < gateway.arrivals.getFirst().at + Timeline.nanos(0.02);
-    world.job(rows("row", 600)).finish().assertRight();
+    List<String> texts = rows("row", 600);
+
+    Run first = world.job(texts).finish();
+
+    long refused = gateway.arrivals.stream().filter(gateway.refuses).count();
+    assertThat(refused).isPositive();
+    assertThat(gateway.arrivals).hasSameSizeAs(texts);
+    assertThat(first.outcomes.values())
+        .filteredOn(
+            outcome ->
+                outcome instanceof Answer.RowFailure failure
+                    && failure.reason() == Answer.Reason.REFUSED)
+        .hasSize((int) refused);
+    first.outcomes.values().removeIf(Answer.RowFailure.class::isInstance);
+    first.assertRight();
+
+    world.job(texts).finish().assertRight();
+    assertThat(gateway.arrivals).hasSize(texts.size() + (int) refused);
   }
 
   @Test

@@ -34,7 +34,8 @@ public final class Upgrade {
           ProvenanceUpgrade::changeOf,
           _ -> Change.NONE.put(UNFINISHED, true));
 
-  private static final List<Migration> TO_FORMAT_5 = List.of(SharingUpgrade::changeOf, LakeUpgrade::changeOf);
+  private static final List<Migration> TO_FORMAT_5 =
+      List.of(SharingUpgrade::changeOf, LakeUpgrade::changeOf);
 
   public static final Migration STEPS =
       Migration.of(

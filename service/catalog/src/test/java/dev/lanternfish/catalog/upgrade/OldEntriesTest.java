@@ -17,7 +17,6 @@ import dev.lanternfish.store.catalog.Migration;
 import dev.lanternfish.tables.outside.CatalogConfig;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.ddl;
 
-import dev.lanternfish.tables.outside.OutsideName;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.CatalogView;
@@ -13,6 +12,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.tables.outside.OutsideName;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,7 +37,8 @@ final class CatalogCommands {
     if (name.contains(".") || name.startsWith("pg_") || name.equals(QualifiedName.DATABASE)) {
       throw new SqlException(SqlState.RESERVED_NAME, "unacceptable catalog name \"" + name + "\"");
     }
-    CatalogEntry entry = checked(new CatalogEntry(UUID.randomUUID(), name, create.options(), Map.of()));
+    CatalogEntry entry =
+        checked(new CatalogEntry(UUID.randomUUID(), name, create.options(), Map.of()));
     scope.change(
         catalog -> {
           catalog.create(CatalogEntry.KEYSPACE, name, entry);
@@ -80,7 +81,9 @@ final class CatalogCommands {
     scope.change(
         catalog -> {
           CatalogEntry lake =
-              table.catalog(catalog).orElseThrow(() -> RelationEntry.missing(table.qualifiedName()));
+              table
+                  .catalog(catalog)
+                  .orElseThrow(() -> RelationEntry.missing(table.qualifiedName()));
           catalog.put(CatalogEntry.KEYSPACE, lake.name(), lake.withFolders(name, options));
         });
   }

@@ -84,7 +84,8 @@ public final class TableAlterations {
       new CatalogCommands(scope).setFolders(relation, set.options());
       return;
     }
-    if (!(alteration instanceof Alteration.SetColumnModels || alteration instanceof Alteration.ResetLocations)) {
+    if (!(alteration instanceof Alteration.SetColumnModels
+        || alteration instanceof Alteration.ResetLocations)) {
       relation.refuseIfOutside();
     }
     switch (alteration) {

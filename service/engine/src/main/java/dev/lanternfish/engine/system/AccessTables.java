@@ -59,7 +59,9 @@ final class AccessTables {
   }
 
   private static List<CatalogEntry> visibleCatalogs(StatementScope scope) {
-    return scope.principal().administrator() ? scope.catalog().list(CatalogEntry.KEYSPACE) : List.of();
+    return scope.principal().administrator()
+        ? scope.catalog().list(CatalogEntry.KEYSPACE)
+        : List.of();
   }
 
   private static BuiltInTable<CatalogEntry> catalogs() {

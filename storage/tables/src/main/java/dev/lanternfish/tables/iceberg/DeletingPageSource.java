@@ -2,7 +2,6 @@ package dev.lanternfish.tables.iceberg;
 
 import static io.trino.spi.type.BigintType.BIGINT;
 
-import dev.lanternfish.tables.io.Locations.CacheKey;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.ArrayListMultimap;
@@ -13,6 +12,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.StoreException;
+import dev.lanternfish.tables.io.Locations.CacheKey;
 import dev.lanternfish.tables.parquet.Channel;
 import dev.lanternfish.tables.parquet.FileColumn;
 import dev.lanternfish.tables.parquet.LazyPage;

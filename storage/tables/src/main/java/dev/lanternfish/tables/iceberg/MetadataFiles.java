@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.iceberg;
 
-import dev.lanternfish.tables.io.Locations.CacheKey;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.SqlException;
@@ -9,6 +8,7 @@ import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.CountedCaches;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.io.Locations.CacheKey;
 import java.io.ByteArrayOutputStream;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;

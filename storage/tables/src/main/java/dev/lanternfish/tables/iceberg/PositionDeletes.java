@@ -6,13 +6,13 @@ import static java.util.Objects.requireNonNull;
 import static org.apache.iceberg.MetadataColumns.DELETE_FILE_PATH;
 import static org.apache.iceberg.MetadataColumns.DELETE_FILE_POS;
 
-import dev.lanternfish.tables.io.Locations.CacheKey;
 import com.github.benmanes.caffeine.cache.Cache;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.io.CountedCaches;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.io.Locations.CacheKey;
 import dev.lanternfish.tables.parquet.Channel;
 import dev.lanternfish.tables.parquet.FileColumn;
 import dev.lanternfish.tables.parquet.Footer;
@@ -66,7 +66,8 @@ public final class PositionDeletes {
   private final Cache<CacheKey<Key>, RoaringBitmap> recent =
       CountedCaches.named("deletes")
           .maximumWeight(CACHED_BYTES)
-          .<CacheKey<Key>, RoaringBitmap>weigher((_, positions) -> ENTRY_BYTES + positions.getSizeInBytes())
+          .<CacheKey<Key>, RoaringBitmap>weigher(
+              (_, positions) -> ENTRY_BYTES + positions.getSizeInBytes())
           .build();
 
   public PositionDeletes(Locations locations, ParquetFiles parquet) {

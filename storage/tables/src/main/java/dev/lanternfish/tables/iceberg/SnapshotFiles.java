@@ -2,12 +2,12 @@ package dev.lanternfish.tables.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lanternfish.tables.io.Locations.CacheKey;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.MoreExecutors;
 import dev.lanternfish.core.Heap;
+import dev.lanternfish.tables.io.Locations.CacheKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -64,7 +64,8 @@ final class SnapshotFiles {
     }
     List<FileScanTask> all =
         byManifestList.get(
-            metadata.cacheKey(table.currentSchemaId() + " " + table.currentSnapshot().manifestListLocation()),
+            metadata.cacheKey(
+                table.currentSchemaId() + " " + table.currentSnapshot().manifestListLocation()),
             _ -> TableScanner.plan(metadata, table, Expressions.alwaysTrue()));
     Map<Integer, Evaluator> partitions = new HashMap<>();
     for (PartitionSpec spec : table.specs()) {

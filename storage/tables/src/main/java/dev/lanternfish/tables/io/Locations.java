@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.io;
 
-import java.util.List;
-import java.util.function.Supplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import dev.lanternfish.core.SqlException;
@@ -12,10 +10,12 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.S3Store;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -45,7 +45,8 @@ public final class Locations implements AutoCloseable {
 
   /** Finds everything in one store, under the key that a function gives for each URI. */
   public static Locations within(ObjectStore store, UnaryOperator<String> keys) {
-    return new Locations(store, S3Settings.NONE, uri -> new Location(store, keys.apply(uri)), List::of);
+    return new Locations(
+        store, S3Settings.NONE, uri -> new Location(store, keys.apply(uri)), List::of);
   }
 
   /**
@@ -55,11 +56,17 @@ public final class Locations implements AutoCloseable {
    * @param reader names whoever is reading now, whose keys and check those are
    */
   public Locations restricted(
-      BiFunction<String, String, ObjectStore> openBucket, UnaryOperator<Location> check, Supplier<List<String>> reader) {
+      BiFunction<String, String, ObjectStore> openBucket,
+      UnaryOperator<Location> check,
+      Supplier<List<String>> reader) {
     return new Locations(own, s3, uri -> check.apply(find(uri, openBucket)), reader);
   }
 
-  private Locations(ObjectStore own, S3Settings s3, @Nullable Function<String, Location> resolver, Supplier<List<String>> reader) {
+  private Locations(
+      ObjectStore own,
+      S3Settings s3,
+      @Nullable Function<String, Location> resolver,
+      Supplier<List<String>> reader) {
     this.resolver = resolver;
     this.reader = reader;
     this.own = own;

@@ -1,10 +1,10 @@
 package dev.lanternfish.tables.outside;
 
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.base.Strings;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.postgres.PostgresServer;

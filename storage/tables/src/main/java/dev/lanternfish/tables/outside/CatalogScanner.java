@@ -36,8 +36,8 @@ public final class CatalogScanner implements Scanner {
   private static final int CACHED_TABLES = 256;
 
   /**
-   * The table whose files are being opened. It is
-   * inherited, since files are sampled on several threads.
+   * The table whose files are being opened. It is inherited, since files are sampled on several
+   * threads.
    */
   private static final ThreadLocal<IcebergSnapshot> READING = new InheritableThreadLocal<>();
 
@@ -58,7 +58,9 @@ public final class CatalogScanner implements Scanner {
               return table.vended() ? vended.open(table, bucket, key) : own.bucket(bucket);
             },
             // Whether a file exists is told only to a table that may have it.
-            file -> confinement.check(folders.requireOf(requireNonNull(READING.get()), confinement.checkNew(file))),
+            file ->
+                confinement.check(
+                    folders.requireOf(requireNonNull(READING.get()), confinement.checkNew(file))),
             () -> requireNonNull(READING.get()).identity());
     var parquet = new ParquetFiles(files, RangeCache.NONE);
     tables =

@@ -28,7 +28,8 @@ public record FolderTemplate(String root, String rest) {
 
   /** Fails unless these are templates, no two of which could give one folder to different names. */
   public static List<FolderTemplate> parseAll(String option) {
-    List<FolderTemplate> all = TableFolders.split(option).stream().map(FolderTemplate::parse).toList();
+    List<FolderTemplate> all =
+        TableFolders.split(option).stream().map(FolderTemplate::parse).toList();
     for (FolderTemplate one : all) {
       checkArgument(
           all.stream().filter(other -> other.root.startsWith(one.root)).count() == 1,
@@ -57,7 +58,8 @@ public record FolderTemplate(String root, String rest) {
    */
   boolean gives(OutsideName name, Path file) {
     List<String> levels = Splitter.on('.').splitToList(name.schema());
-    if (Stream.concat(levels.stream(), Stream.of(name.table())).anyMatch(FolderTemplate::isPathLike)) {
+    if (Stream.concat(levels.stream(), Stream.of(name.table()))
+        .anyMatch(FolderTemplate::isPathLike)) {
       return false;
     }
     String own =

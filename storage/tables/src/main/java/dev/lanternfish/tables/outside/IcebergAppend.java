@@ -2,7 +2,6 @@ package dev.lanternfish.tables.outside;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.util.UUID;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.SqlException;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.UUID;
 import java.util.function.Function;
 import org.apache.iceberg.AppendFiles;
 import org.apache.iceberg.Snapshot;
@@ -121,11 +121,7 @@ public final class IcebergAppend implements OutsideWrite {
       @Override
       public CommitAttempt attempt() {
         return new CommitAttempt.Snapshot(
-            target.source(),
-            next.uuid(),
-            snapshotId,
-            added.sequenceNumber(),
-            firstList);
+            target.source(), next.uuid(), snapshotId, added.sequenceNumber(), firstList);
       }
 
       @Override
@@ -134,7 +130,8 @@ public final class IcebergAppend implements OutsideWrite {
             target.ask(
                 client -> {
                   if (target.isNew()) {
-                    CatalogHttp.withIdempotencyKey(creationKey(firstList), () -> client.commit(base, next));
+                    CatalogHttp.withIdempotencyKey(
+                        creationKey(firstList), () -> client.commit(base, next));
                   } else {
                     client.commit(base, next);
                   }
@@ -150,7 +147,8 @@ public final class IcebergAppend implements OutsideWrite {
    */
   private UUID creationKey(String firstManifestList) {
     long bits = Hashing.sha256().hashString(firstManifestList, UTF_8).asLong();
-    return new UUID(target.metadata().lastUpdatedMillis() << 16 | 0x7000, bits >>> 2 | Long.MIN_VALUE);
+    return new UUID(
+        target.metadata().lastUpdatedMillis() << 16 | 0x7000, bits >>> 2 | Long.MIN_VALUE);
   }
 
   /** To the other engines' upkeep, the files of a job that was paused for days are orphans. */

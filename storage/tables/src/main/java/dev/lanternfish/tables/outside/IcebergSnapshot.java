@@ -3,12 +3,12 @@ package dev.lanternfish.tables.outside;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
-import com.google.common.collect.ImmutableList;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.Json;
@@ -46,11 +46,7 @@ record IcebergSnapshot(
     byte[] json =
         Json.write(
             new IcebergSnapshot(
-                catalog,
-                name,
-                loaded.vended().isPresent(),
-                trimmed(table),
-                loaded.staged()));
+                catalog, name, loaded.vended().isPresent(), trimmed(table), loaded.staged()));
     String fullName = catalog.name() + "." + name;
     return TableSchema.foreignSource(
             table, fullName, fullName + "#" + Hashing.sha256().hashBytes(json))

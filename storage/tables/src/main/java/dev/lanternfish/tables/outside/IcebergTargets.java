@@ -43,7 +43,7 @@ public final class IcebergTargets {
                 (bucket, key) ->
                     table.vended() ? vended.open(table, bucket, key) : own.bucket(bucket),
                 file -> folders.requireOf(table, confinement.checkNew(file)),
- table::identity);
+                table::identity);
   }
 
   /** Has the catalog choose a new table's location. The table exists only once a write commits. */

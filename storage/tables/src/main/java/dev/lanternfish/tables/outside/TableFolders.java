@@ -76,8 +76,7 @@ public final class TableFolders {
   static List<String> split(String option) {
     List<String> folders = Splitter.on(',').trimResults().splitToList(option);
     checkArgument(
-        folders.stream()
-            .allMatch(each -> each.matches("/.*|s3://[^/].*") && !leadsUpward(each)),
+        folders.stream().allMatch(each -> each.matches("/.*|s3://[^/].*") && !leadsUpward(each)),
         "expected paths that start with / or s3://, with commas between them");
     return folders;
   }

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.parquet;
 
-import dev.lanternfish.tables.io.Locations.CacheKey;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.collect.Lists;
@@ -12,6 +11,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.plan.TableStatistics.ColumnStatistics;
 import dev.lanternfish.store.Requests;
+import dev.lanternfish.tables.io.Locations.CacheKey;
 import dev.lanternfish.tables.spi.PageSource;
 import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.spi.block.Block;
@@ -90,7 +90,11 @@ public final class FileEstimator {
         scan.columns().stream()
             .filter(position -> position >= 0)
             .map(columns::get)
-            .filter(column -> !samples.asMap().containsKey(parquet.cacheKey(new Sampled(largest, column.field()))))
+            .filter(
+                column ->
+                    !samples
+                        .asMap()
+                        .containsKey(parquet.cacheKey(new Sampled(largest, column.field()))))
             .toList();
     Lists.partition(unsampled, COLUMNS_AT_ONCE)
         .forEach(some -> Requests.forEach(some, column -> cached(largest, column)));
@@ -115,7 +119,8 @@ public final class FileEstimator {
   }
 
   private Sample cached(ScanSource.File file, FileColumn column) {
-    return samples.get(parquet.cacheKey(new Sampled(file, column.field())), _ -> sample(file, column));
+    return samples.get(
+        parquet.cacheKey(new Sampled(file, column.field())), _ -> sample(file, column));
   }
 
   private static boolean reads(Expr expr, int column) {

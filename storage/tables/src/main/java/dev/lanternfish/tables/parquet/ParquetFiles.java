@@ -2,7 +2,6 @@ package dev.lanternfish.tables.parquet;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import dev.lanternfish.tables.io.Locations.CacheKey;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
@@ -19,6 +18,7 @@ import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.CountedCaches;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.io.Locations.CacheKey;
 import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
@@ -127,7 +127,9 @@ public final class ParquetFiles {
 
   private Footer cachedFooter(ScanSource.File file) {
     Footer footer =
-        footers.getIfPresent(cacheKey(file)) instanceof Footer usual ? usual : largeInUse.getIfPresent(cacheKey(file));
+        footers.getIfPresent(cacheKey(file)) instanceof Footer usual
+            ? usual
+            : largeInUse.getIfPresent(cacheKey(file));
     if (footer == null) {
       footer = readFooter(file, cacheFor(file));
       footers.put(cacheKey(file), footer);
@@ -346,7 +348,8 @@ public final class ParquetFiles {
   /** Fetches the footers and page indexes that are not yet known, side by side. */
   public void prefetchIndexes(List<ScanSource.File> files) {
     Requests.forEach(
-        files.stream().filter(file -> !indexes.asMap().containsKey(cacheKey(file))).toList(), this::indexes);
+        files.stream().filter(file -> !indexes.asMap().containsKey(cacheKey(file))).toList(),
+        this::indexes);
   }
 
   PageIndexes indexes(ScanSource.File file) {

@@ -3,12 +3,12 @@ package dev.lanternfish.tables.outside;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.List;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.ObjectStores;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.tables.io.Locations;
 import java.net.URI;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +25,8 @@ class ConfinementTest {
   private final Locations confined =
       locations.restricted(
           (bucket, _) -> locations.bucket(bucket),
-          new Confinement(store, NodeEnvironment.NONE)::check, List::of);
+          new Confinement(store, NodeEnvironment.NONE)::check,
+          List::of);
 
   @ParameterizedTest
   @ValueSource(

@@ -153,7 +153,8 @@ class ManyBucketsTest {
 
   private static IcebergSnapshot table(String name) {
     return new IcebergSnapshot(
-        new CatalogConfig.IcebergRest("lake", endpoint, null, null, null, null, null, true, List.of()),
+        new CatalogConfig.IcebergRest(
+            "lake", endpoint, null, null, null, null, null, true, List.of()),
         new OutsideName("db", name),
         true,
         Json.MAPPER.createObjectNode(),

@@ -1,6 +1,5 @@
 package dev.lanternfish.acceptance.catalogs;
 
-import org.apache.iceberg.rest.responses.ConfigResponse;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.acceptance.execution.Python;
 import dev.lanternfish.core.Json;
@@ -35,6 +34,7 @@ import org.apache.iceberg.rest.RESTResponse;
 import org.apache.iceberg.rest.credentials.ImmutableCredential;
 import org.apache.iceberg.rest.requests.CreateTableRequest;
 import org.apache.iceberg.rest.requests.UpdateTableRequest;
+import org.apache.iceberg.rest.responses.ConfigResponse;
 import org.apache.iceberg.rest.responses.ErrorResponse;
 import org.apache.iceberg.rest.responses.LoadTableResponse;
 import org.eclipse.jetty.ee10.servlet.ServletContextHandler;

@@ -82,7 +82,8 @@ class OutsideInputsTest {
           CREATE TABLE numbers AS SELECT generate_series(1, 1000) AS n;
           GRANT SELECT ON numbers TO bystander
           """
-              .formatted(lake.uri(), lake.template, login.get("PGUSER"), login.get("PGPORT"), files));
+              .formatted(
+                  lake.uri(), lake.template, login.get("PGUSER"), login.get("PGPORT"), files));
     }
   }
 

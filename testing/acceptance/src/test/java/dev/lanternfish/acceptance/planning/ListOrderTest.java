@@ -131,13 +131,13 @@ class ListOrderTest {
   }
 
   @Test
-  @KnownBug("Z3563")
-  void soItDoesForALateralRecursion() throws Exception {
-    assertGives(
-        "%s",
-        "SELECT array_agg(n ORDER BY n) FROM (SELECT n FROM (VALUES (1), (11)) v (k), LATERAL (WITH RECURSIVE r (n) AS (SELECT k UNION ALL SELECT n + 1 FROM r WHERE n < k + 5) TABLE r) r LIMIT 3) s",
-        1,
-        3);
+  void aLimitKeepsAnyRowsOfALateralRecursion() throws Exception {
+    String query =
+        "SELECT n FROM (VALUES (1), (11)) v (k), LATERAL (WITH RECURSIVE r (n) AS (SELECT k UNION ALL SELECT n + 1 FROM r WHERE n < k + 5) TABLE r) r";
+    List<List<String>> all = sql.rows(query);
+
+    assertThat(all).hasSize(12);
+    assertThat(sql.rows(query + " LIMIT 3")).hasSize(3).doesNotHaveDuplicates().isSubsetOf(all);
   }
 
   /** Run for one row after another, each round of each run would start a task. */

@@ -749,13 +749,14 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("Z3561")
-  void aNegativeCountOfARowThatAModelAcceptsFailsThoughItsSubqueryHasNoRows() throws Exception {
+  void aNegativeCountOfARowThatAModelAcceptsFailsOnlyIfItsSubqueryHasRows() throws Exception {
     CLUSTER.gateway().configure(Map.of("true_percent", 100));
     String query =
-        "SELECT n FROM (VALUES (-1)) c (n), LATERAL (SELECT FROM many WHERE id = n LIMIT n) s WHERE ai_filter('row ' || n, 'Is it?')";
+        "SELECT n FROM (VALUES (-1)) c (n), LATERAL (SELECT FROM many WHERE id = %s LIMIT n) s WHERE ai_filter('row ' || n, 'Is it?')";
 
-    assertThatThrownBy(() -> sql.rows(query)).hasFieldOrPropertyWithValue("SQLState", "2201W");
+    assertThat(sql.rows(query.formatted("n"))).isEmpty();
+    assertThatThrownBy(() -> sql.rows(query.formatted("-n")))
+        .hasFieldOrPropertyWithValue("SQLState", "2201W");
   }
 
   @Test

@@ -2,8 +2,6 @@ package dev.lanternfish.engine.job;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.lanternfish.tables.outside.FolderTemplate;
 import dev.lanternfish.acceptance.catalogs.Lake;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
@@ -28,6 +26,7 @@ import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.outside.CatalogConfig;
+import dev.lanternfish.tables.outside.FolderTemplate;
 import dev.lanternfish.tables.outside.IcebergTarget;
 import dev.lanternfish.tables.outside.NodeEnvironment;
 import dev.lanternfish.tables.outside.OutsideName;
@@ -69,6 +68,7 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A job's commit to a catalog, under faults that a seed draws. The protocol, its records in the
@@ -221,7 +221,15 @@ class OutsideCommitSimulationTest {
 
     private CatalogConfig.IcebergRest config() {
       return new CatalogConfig.IcebergRest(
-          "lake", URI.create(lake.uri()), idempotent ? Lake.IDEMPOTENT : null, "TOKEN", null, null, null, false, FolderTemplate.parseAll(lake.template));
+          "lake",
+          URI.create(lake.uri()),
+          idempotent ? Lake.IDEMPOTENT : null,
+          "TOKEN",
+          null,
+          null,
+          null,
+          false,
+          FolderTemplate.parseAll(lake.template));
     }
 
     private ScanSource pin(boolean isNew) {
