@@ -13,7 +13,7 @@ import dev.lanternfish.calls.batch.RepeatRemoval;
 import dev.lanternfish.calls.batch.SharedInputs;
 import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.calls.flight.Owner;
-import dev.lanternfish.calls.flight.VectorSpace;
+import dev.lanternfish.calls.flight.VectorSpaceFiles;
 import dev.lanternfish.calls.flight.VectorSpaces;
 import dev.lanternfish.calls.input.InputReader;
 import dev.lanternfish.calls.outcomes.HomeDirectories;
@@ -253,7 +253,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
   @Override
   public void erase(CacheNamespace namespace) {
     AnswerStore.retire(store, namespace, () -> eraseOnWorkers(namespace));
-    VectorSpace.erase(store, namespace);
+    VectorSpaceFiles.erase(store, namespace);
     OutcomeStorage.erase(store, namespace);
   }
 

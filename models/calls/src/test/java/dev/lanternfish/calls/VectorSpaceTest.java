@@ -3,7 +3,7 @@ package dev.lanternfish.calls;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.lanternfish.calls.flight.VectorSpace;
+import dev.lanternfish.calls.flight.VectorSpaceFiles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
@@ -18,7 +18,7 @@ class VectorSpaceTest extends CallsFixture {
   void aDamagedRecordOfAModelsVectorsFailsTheStatementAndIsNamed() {
     CallSite embed = site(ModelFunction.EMBED).build();
     get(statement().ask(embed, "one text"));
-    String record = store.list(VectorSpace.FOLDER).getFirst().key();
+    String record = store.list(VectorSpaceFiles.RECORDS).getFirst().key();
     byte[] sound = store.get(record).orElseThrow();
     store.replace(record, Arrays.copyOf(sound, sound.length / 2));
     List.copyOf(workers).forEach(Node::stop);

@@ -3,6 +3,7 @@ package dev.lanternfish.server;
 import com.google.common.io.Closer;
 import dev.lanternfish.calls.CallRehearsal;
 import dev.lanternfish.calls.CallService;
+import dev.lanternfish.calls.flight.VectorSpaceFiles;
 import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.ModelEntry;
@@ -121,7 +122,10 @@ public final class Node implements AutoCloseable {
             : Catalogs.openAndUpgrade(
                 store,
                 Upgrade.of(store),
-                old -> OlderCluster.awaitStop(rpc, store, old, endpoints::notReadySince));
+                old -> {
+                  OlderCluster.awaitStop(rpc, store, old, endpoints::notReadySince);
+                  VectorSpaceFiles.addCopies(store);
+                });
     RangeCache dataCache =
         Location.isRemote(store)
             ? own(new DiskCache(directory.data(), config.dataDiskBytes()))

@@ -6,7 +6,7 @@ import com.google.common.base.Splitter;
 import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Succession;
-import dev.lanternfish.calls.flight.VectorSpace;
+import dev.lanternfish.calls.flight.VectorSpaceFiles;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.upgrade.Upgrade;
 import dev.lanternfish.engine.audit.KeptFiles;
@@ -36,8 +36,8 @@ public final class StoreLayout implements BackupLayout {
 
   @Override
   public List<String> folders() {
-    return Stream.concat(
-            Stream.of(VectorSpace.FOLDER, JobHistory.FOLDER), AnswerFiles.FOLDERS.stream())
+    return Stream.of(VectorSpaceFiles.FOLDERS, List.of(JobHistory.FOLDER), AnswerFiles.FOLDERS)
+        .flatMap(List::stream)
         .toList();
   }
 
@@ -45,7 +45,7 @@ public final class StoreLayout implements BackupLayout {
   public boolean isOurs(String key) {
     return key.startsWith(ANSWERS)
         ? AnswerFiles.isOurs(key)
-        : VectorSpace.isOurs(key) || JobHistory.isOurs(key);
+        : VectorSpaceFiles.isOurs(key) || JobHistory.isOurs(key);
   }
 
   /**
@@ -72,12 +72,14 @@ public final class StoreLayout implements BackupLayout {
 
   @Override
   public boolean isListing(String key) {
-    return AnswerFiles.isManifest(key);
+    return AnswerFiles.isManifest(key) || VectorSpaceFiles.isCopy(key);
   }
 
   @Override
   public List<String> listedIn(ObjectStore store, String listing) {
-    return AnswerFiles.listedIn(store, listing);
+    return VectorSpaceFiles.isCopy(listing)
+        ? List.of(VectorSpaceFiles.recordOf(listing))
+        : AnswerFiles.listedIn(store, listing);
   }
 
   @Override
@@ -90,6 +92,8 @@ public final class StoreLayout implements BackupLayout {
     String key = file.key();
     if (key.startsWith(ANSWERS)) {
       AnswerFiles.verify(store, file);
+    } else if (VectorSpaceFiles.isOurs(key)) {
+      VectorSpaceFiles.verify(store, key);
     } else if (isOurs(key)) {
       store.get(key).ifPresent(record -> Sealed.read(record, Object.class, store.uri(key)));
     }
@@ -122,6 +126,7 @@ public final class StoreLayout implements BackupLayout {
   @Override
   public void list(ObjectStore store, List<String> keys) {
     AnswerFiles.record(store, keys);
+    VectorSpaceFiles.addCopies(store);
   }
 
   @Override

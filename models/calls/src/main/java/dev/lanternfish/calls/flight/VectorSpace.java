@@ -9,10 +9,7 @@ import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.gateway.provider.Result;
-import dev.lanternfish.store.ObjectStore;
-import java.util.HexFormat;
 import java.util.List;
-import java.util.regex.Pattern;
 
 /**
  * Whose vectors an embedding model's are. The first reply in the cluster fixes that, since vectors
@@ -21,14 +18,7 @@ import java.util.regex.Pattern;
  * @param servedBy the model that a reply names, or empty
  */
 public record VectorSpace(String servedBy, int dimensions) {
-  public static final String FOLDER = "vector-spaces/";
-
-  private static final Pattern KEY = Pattern.compile(FOLDER + "[0-9a-f]{16}/[0-9a-f]{64}");
   private static final int LONGEST_NAME = 200;
-
-  public static boolean isOurs(String key) {
-    return KEY.matcher(key).matches();
-  }
 
   /** A router may put its provider before the model's name. */
   static VectorSpace of(String servedBy, Result.Value vector) {
@@ -48,13 +38,8 @@ public record VectorSpace(String servedBy, int dimensions) {
     return prefix(CacheNamespace.of(model)) + Hashing.sha256().hashUnencodedChars(key(model));
   }
 
-  /** Deletes the records for a namespace whose answers are erased. */
-  public static void erase(ObjectStore store, CacheNamespace namespace) {
-    store.list(prefix(namespace)).forEach(each -> store.delete(each.key()));
-  }
-
   private static String prefix(CacheNamespace namespace) {
-    return FOLDER + HexFormat.of().toHexDigits(namespace.id()) + "/";
+    return VectorSpaceFiles.RECORDS + CacheNamespace.hex(namespace.id()) + "/";
   }
 
   boolean admits(VectorSpace other) {

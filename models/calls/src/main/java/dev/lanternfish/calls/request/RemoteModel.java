@@ -1,7 +1,9 @@
 package dev.lanternfish.calls.request;
 
 import com.google.common.cache.CacheBuilder;
+import dev.lanternfish.core.attachment.Medium;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.Providers;
@@ -20,8 +22,11 @@ public final class RemoteModel {
   final RefusalRun refusals = new RefusalRun();
   final Silence silence = new Silence();
 
-  /** When each {@link SightProof} runs out. */
-  final Map<SightProof.Subject, Long> provenUntil = new HashMap<>();
+  /** What one proof of sight is about. Parameters can choose the provider behind a router. */
+  record Sight(Gateway endpoint, String parameters, Medium medium) {}
+
+  /** When each proof runs out. */
+  final Map<Sight, Long> provenUntil = new HashMap<>();
 
   private final Provider provider = Providers.create();
   private final Map<List<Object>, Habits> habits = new HashMap<>();

@@ -14,7 +14,6 @@ import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.attachment.Medium;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.AnswerShape;
-import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Question;
@@ -46,10 +45,7 @@ final class SightProof {
       "Which six digits are printed in the attached file? Reply with only those digits."
           .getBytes(UTF_8);
 
-  /** What one proof is about. A model's parameters can choose the provider behind a router. */
-  record Subject(Gateway endpoint, String parameters, Medium medium) {}
-
-  private record Challenge(Subject subject, String digits) {}
+  private record Challenge(RemoteModel.Sight subject, String digits) {}
 
   private final Model model;
   private final RemoteModel remote;
@@ -82,8 +78,8 @@ final class SightProof {
   }
 
   /** A gateway can move while a statement runs, so it is the sender that knows where it is. */
-  private Subject subject(Medium medium) {
-    return new Subject(sender.endpoint(), model.parameters(), medium);
+  private RemoteModel.Sight subject(Medium medium) {
+    return new RemoteModel.Sight(sender.endpoint(), model.parameters(), medium);
   }
 
   /** No probe can prove that a model hears, so a site with recordings only awaits its failure. */
@@ -133,7 +129,7 @@ final class SightProof {
 
   /** Call it before {@link #closed}. */
   void answered(CallGroup probe, Outcome.Answered reply, long now) {
-    if (!(open.get(probe) instanceof Challenge(Subject subject, String digits))) {
+    if (!(open.get(probe) instanceof Challenge(RemoteModel.Sight subject, String digits))) {
       return;
     }
     Result result = reply.results().getFirst();

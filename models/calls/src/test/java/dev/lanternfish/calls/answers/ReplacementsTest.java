@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.nio.file.Path;
@@ -118,6 +119,20 @@ class ReplacementsTest {
 
     try (Worker worker = worker()) {
       assertThatThrownBy(() -> worker.find(first)).hasMessageContaining(uploaded);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "Z5200", failure = "Expecting code to raise a throwable")
+  void aLostFileOfNewAnswersIsNamedAsOneOfReplacementsIs() {
+    try (Worker worker = worker()) {
+      worker.put(first);
+      await().atMost(Duration.ofMinutes(1)).until(() -> !store.list(CacheNamespace.ROOT).isEmpty());
+      String uploaded = store.list(CacheNamespace.ROOT).getLast().key();
+      store.delete(uploaded);
+
+      assertThatThrownBy(() -> store.list("").forEach(file -> AnswerFiles.verify(store, file)))
+          .hasMessageContaining(uploaded);
     }
   }
 

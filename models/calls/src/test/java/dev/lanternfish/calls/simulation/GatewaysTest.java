@@ -8,6 +8,7 @@ import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Pursuit;
 import dev.lanternfish.calls.answers.Stored;
+import dev.lanternfish.calls.flight.VectorSpaceFiles;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
@@ -17,6 +18,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Random;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -190,6 +192,32 @@ class GatewaysTest extends Simulated {
 
     world.query(TEXTS).with(run -> run.price = 0).finish().assertRight();
     world.query(TEXTS).with(run -> run.price = 0).with(limited).finish().assertRight();
+  }
+
+  /** Each step may lose one of the two folders, and is served by a worker that knows nothing. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3, 4})
+  void noLostRecordLetsAnotherModelsVectorsIn(int seed) {
+    start(seed, 1, new Quota(1000, 0, 0, 0));
+    var random = new Random(seed * 7919L);
+    for (int step = 0; step < 8; step++) {
+      boolean other = step > 0 && random.nextBoolean();
+      gateway.dimensions = other ? 8 : 4;
+
+      Run run = world.query(List.of("text " + step));
+      run.function = ModelFunction.EMBED;
+      if (other) {
+        assertThat(run.finish().error).hasMessageContaining("cannot be compared");
+      } else {
+        run.finish().assertRight();
+      }
+
+      String lost = VectorSpaceFiles.FOLDERS.get(random.nextInt(2));
+      world.objects.list(lost).forEach(file -> world.objects.delete(file.key()));
+      List.copyOf(world.workers).forEach(world::kill);
+      world.addWorker();
+      world.time.run(5);
+    }
   }
 
   @ParameterizedTest

@@ -368,7 +368,7 @@ final class Run {
     }
   }
 
-  private Slice input(String text) {
+  Slice input(String text) {
     List<MediaType> types = attachments == null ? List.of() : attachments.apply(text);
     return RowInput.encode(
         text,

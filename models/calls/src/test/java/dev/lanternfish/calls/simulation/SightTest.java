@@ -7,8 +7,10 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.attachment.Medium;
+import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import io.airlift.slice.Slice;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -184,6 +186,18 @@ class SightTest extends Simulated {
         .with(it -> it.thoughtEnd = "[/THINK]")
         .finish()
         .assertRight();
+  }
+
+  @Test
+  void aProbeFitsATokenLimitThatTheModelsCapDoesNot() {
+    start(1, new Quota(1000, 0, 2400, 0));
+    Run query = pictures(world.query(List.of())).with(it -> it.maxOutputTokens = 4000).keptOpen();
+    Slice picture = query.input("row");
+
+    assertThat(
+            world.time.await(
+                query.caller.ask(query.site(0), List.of(picture, "max_tokens", 50L), 0)))
+        .isEqualTo(new Answer.Value(Service.answerTo("row")));
   }
 
   @Test

@@ -23,7 +23,7 @@ record Confinement(ObjectStore store, NodeEnvironment node) {
   private static final Pattern TOP_NAMES =
       Pattern.compile(
           "answers|audit|catalog|checks|job-history|jobs|keeper|outcomes|proxies|restored-.*"
-              + "|retired-answers|store-folder|tables|vector-spaces|views");
+              + "|retired-answers|store-folder|tables|vector-space-copies|vector-spaces|views");
 
   /** Fails with 42501 if the file is the cluster's. Returns it with any links followed. */
   Location check(Location file) {

@@ -207,16 +207,6 @@ class DoubtfulAnswersTest {
   }
 
   @Test
-  void aProbeOfSightFitsATokenLimitThatTheModelsCapDoesNot() throws Exception {
-    sql.run("SET statement_timeout = '60s'");
-    sql.run(
-        "ALTER GATEWAY %s SET (tokens_per_minute = 4000)"
-            .formatted(define("temperature = 0, max_output_tokens = 4000")));
-    assertThat(sql.rows(aboutPictures(1).replace("attachments", "max_tokens => 50, attachments")))
-        .hasSize(1);
-  }
-
-  @Test
   void aCallHasOneOutcomeThoughOtherRowsGiveItsTextALargerCap() throws Exception {
     gateway.client().configure(Map.of("answer_tokens", 100));
     define("temperature = 0");

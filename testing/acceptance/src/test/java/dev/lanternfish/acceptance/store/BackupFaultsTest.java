@@ -18,7 +18,6 @@ import dev.lanternfish.calls.answers.SyntheticAnswers;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.engine.job.JobRestore;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.server.StoreLayout;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
@@ -111,10 +110,7 @@ class BackupFaultsTest {
         Throwable failure = catchThrowable(() -> backedUp(place));
 
         assertThat(problems(place)).as("%s %s", harm, key).isEmpty();
-        // Nothing names such a file: see the next test.
-        if (harm != Harm.REMOVED || !key.startsWith("vector-spaces/")) {
-          assertThat(problems(store)).as("%s", harm).contains(key);
-        }
+        assertThat(problems(store)).as("%s", harm).contains(key);
         if (failure == null) {
           assertThat(contents(place)).as("%s %s", harm, key).isEqualTo(next);
         } else {
@@ -127,11 +123,19 @@ class BackupFaultsTest {
   }
 
   @Test
-  @KnownBug("Z3100")
   void verifyNamesAMissingRecordOfAModelsVectors() {
     keys(store, "vector-spaces/").forEach(store::delete);
 
     assertThat(problems(store)).contains("vector-spaces/");
+  }
+
+  @Test
+  void aRestoredStoreMissesSuchARecordToo(@TempDir Path directory) {
+    backedUp(backup);
+    store = new DirectoryStore(directory);
+    Restore.run(backup, store, StoreLayout.CURRENT, JobRestore::pauseAll);
+
+    verifyNamesAMissingRecordOfAModelsVectors();
   }
 
   @Test
