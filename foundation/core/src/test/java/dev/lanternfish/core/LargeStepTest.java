@@ -53,7 +53,7 @@ class LargeStepTest {
   }
 
   @Test
-  @KnownBug("Z3940")
+  @KnownBug(value = "Z3940", failure = "to be less than: 30L")
   void lesserStepsDoNotTakeTheWholeHeap() {
     assertThat(openLesserSteps()).isLessThan(30);
   }

@@ -26,7 +26,7 @@ class AllPairsTest {
   }
 
   @Test
-  @KnownBug("M13")
+  @KnownBug(value = "M13", failure = "Expecting no elements of")
   void norDoesItUnderAnOr() {
     assertMakesNoPairs("SELECT id FROM tickets WHERE team = 1 OR " + LATER);
   }
@@ -43,7 +43,7 @@ class AllPairsTest {
   }
 
   @Test
-  @KnownBug("Z3568")
+  @KnownBug(value = "Z3568", failure = "to contain: \"until each row has enough\"")
   void soItDoesAboveAModelPredicate() {
     aSubqueryWithNoEqualityStopsAtItsLimit("customers WHERE ai_filter(name, 'Is it?') AND");
   }
@@ -81,7 +81,7 @@ class AllPairsTest {
   }
 
   @Test
-  @KnownBug("K17")
+  @KnownBug(value = "K17", failure = "Expecting no elements of")
   void anOuterLimitSparesASortedSubqueryTheOtherRows() {
     assertMakesNoPairs(
         "SELECT id FROM tickets, LATERAL (SELECT FROM customers WHERE customer_id < customer ORDER BY customer_id DESC LIMIT 1) c LIMIT 10");

@@ -9,7 +9,7 @@ import org.junit.jupiter.api.Test;
 
 class BlindStatisticsTest {
   /** A join holds the side that is expected to be smaller. */
-  @KnownBug("Z3384")
+  @KnownBug(value = "Z3384", failure = "to be less than:")
   @Test
   void aNarrowRangeIsExpectedToBeSmallerThanAWideOne() {
     assertThat(rows("id > 1999999997")).isLessThan(rows("id BETWEEN 1 AND 1999999997"));

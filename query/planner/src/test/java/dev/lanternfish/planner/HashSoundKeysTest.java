@@ -35,7 +35,7 @@ class HashSoundKeysTest {
   }
 
   @Test
-  @KnownBug("Z202")
+  @KnownBug(value = "Z202", failure = "but none did")
   void soTheyDoUnderALimit() {
     rowsWhoseKeyCannotFailGetASubqueryOfTheirOwn(FILTERED + " ORDER BY id LIMIT 3");
   }

@@ -85,7 +85,7 @@ class FilePathsTest extends FileReading {
   }
 
   @Test
-  @KnownBug("Z84")
+  @KnownBug(value = "Z84", failure = "has changed since the statement began")
   void aLargeFileThatGotAnotherNameOrModeIsStillRead() throws IOException {
     Path path = file("word\n" + ("a".repeat(999) + "\n").repeat(70_000));
     Scan scan = scanAll(open("csv", path), null);

@@ -138,7 +138,7 @@ class FrozenOwnersTest {
   }
 
   @Test
-  @KnownBug("K27")
+  @KnownBug(value = "K27", failure = "to be less than or equal to: 20L")
   void noWindowIsOverAfterAMachineWasSuspended() {
     start(new Quota(20, NONE, NONE, NONE), 2);
     Machine owner = owners().getFirst();
@@ -198,7 +198,7 @@ class FrozenOwnersTest {
   }
 
   @Test
-  @KnownBug("P7")
+  @KnownBug(value = "P7", failure = "to be less than or equal to 10 but")
   void soDoThoseThatOutlastTheTimeout() {
     assertSlotsHoldThroughAFreeze(600, 150);
   }
@@ -269,7 +269,7 @@ class FrozenOwnersTest {
   }
 
   @Test
-  @KnownBug("Z2022")
+  @KnownBug(value = "Z2022", failure = "expected: null but was: .*Taken")
   void evenIfThatTakesSeconds() {
     assertSlotIsTakenAfterAHangUp(5 * SECOND);
   }

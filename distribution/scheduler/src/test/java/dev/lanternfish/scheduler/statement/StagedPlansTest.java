@@ -77,7 +77,7 @@ class StagedPlansTest {
   }
 
   @Test
-  @KnownBug("K29")
+  @KnownBug(value = "K29", failure = "to be false but was true")
   void aJobWhoseLimitStopsCallsThroughAUnionRunsInPieces() {
     List<Fragment> branches = List.of(limitedCalls(0, false), limitedCalls(1, false));
     var union = new RemoteSource(List.of(0, 1), branches.getFirst().root().types(), List.of());

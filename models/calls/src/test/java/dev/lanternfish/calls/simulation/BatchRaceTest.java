@@ -55,7 +55,7 @@ class BatchRaceTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z4540")
+  @KnownBug(value = "Z4540", failure = "expected: 0 but was")
   void theJobUsesAnswersThatCameWhileTheQuerysCallsWereQueued() {
     collectBatch();
     query.finish();
@@ -64,7 +64,7 @@ class BatchRaceTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z4540")
+  @KnownBug(value = "Z4540", failure = "expected: 0 but was")
   void theJobUsesAnswersThatALaterQueryWithTheCacheOffHasReplaced() {
     query.cancel();
     world.time.run(20);

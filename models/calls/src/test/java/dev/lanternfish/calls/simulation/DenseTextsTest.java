@@ -89,7 +89,7 @@ class DenseTextsTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z4121")
+  @KnownBug(value = "Z4121", failure = "to be less than: 45.0")
   void longTextsThatFitOneMinuteTogetherTakeNoLonger() {
     start(1, new Quota(0, 0, 30_000, 0));
 

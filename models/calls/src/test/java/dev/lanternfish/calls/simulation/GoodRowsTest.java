@@ -441,7 +441,7 @@ class GoodRowsTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z1780")
+  @KnownBug(value = "Z1780", failure = "to contain only: .1L")
   void aRefusedRowOfAPackIsBoughtOnce() {
     List<String> texts =
         IntStream.range(0, 5000)

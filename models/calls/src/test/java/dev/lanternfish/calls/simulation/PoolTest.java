@@ -150,7 +150,7 @@ class PoolTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z3150")
+  @KnownBug(value = "Z3150", failure = "could not find the following elements: .\"spare\"")
   void aGatewayThatBillsForRefusingTheOnlyRowIsNamed() {
     spare.refusesAll = true;
     Run job = pooled(world.job(rows("row", 1))).with(run -> run.sparePrice = 0.5).finish();
@@ -372,7 +372,7 @@ class PoolTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z1149")
+  @KnownBug(value = "Z1149", failure = "to be less than: 60.0")
   void rowsThatAStalledGatewayHoldsMoveOnWithoutHedges() {
     spare.slowdown = _ -> 100;
     Run job = pooled(world.job(rows("row", 3000))).with(run -> run.hedging = false).finish();
@@ -415,7 +415,7 @@ class PoolTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z3323")
+  @KnownBug(value = "Z3323", failure = "to be less than: 30.0")
   void refusedRowsDoNotHoldAJobToTheSmallestQuota() {
     limitSpare(new Quota(1, 0, 0, 0));
     List<String> texts =

@@ -140,7 +140,7 @@ class SlowOwnerTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z3920")
+  @KnownBug(value = "Z3920", failure = "expected: 100 but was")
   void aSmallQueryDoesNotBuyWhatASlowWorkerHasJustBought() {
     world.store.refusesUploads = true;
     world.query(rows("row", 100)).finish();

@@ -232,7 +232,7 @@ class WaitsTest extends Simulated {
   }
 
   @Test
-  @KnownBug("Z4500")
+  @KnownBug(value = "Z4500", failure = "to contain: \"answered none\"")
   void aJobNamesAGatewayThatOnlyRefusesItsBadRows() {
     assertThat(reasonAtAStalledGateway("LONG")).contains("answered none");
   }

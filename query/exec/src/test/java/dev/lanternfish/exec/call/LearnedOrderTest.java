@@ -263,7 +263,7 @@ class LearnedOrderTest {
 
   /** The plain order takes 40,000 calls. */
   @Test
-  @KnownBug(value = "Z1451", intermittent = true)
+  @KnownBug(value = "Z1451", failure = "to be less than: 20000", intermittent = true)
   void aLongSearchOfWideRowsStillSavesCallsAfterAReplay() throws Exception {
     padding = " ".repeat(3000);
     pageRows = 100;

@@ -100,7 +100,7 @@ class DriverPoolTest {
   }
 
   @Test
-  @KnownBug("Z2253")
+  @KnownBug(value = "Z2253", failure = "each has a thread")
   void driversThatWaitForTheirTurnAtTheStoreShareAFewThreads() throws Exception {
     var turn = new CompletableFuture<Void>();
     Set<Thread> waiting = ConcurrentHashMap.newKeySet();
@@ -156,7 +156,7 @@ class DriverPoolTest {
   }
 
   @Test
-  @KnownBug("Z1770")
+  @KnownBug(value = "Z1770", failure = "expected: \\d+L but was")
   @Timeout(60)
   void aStatementThatRunsAloneWakesNoBackgroundThread() throws Exception {
     Set<Thread> others = Thread.getAllStackTraces().keySet();

@@ -13,7 +13,7 @@ class RareMatchesTest {
 
   /** A wave stands for the time of one call. */
   @Test
-  @KnownBug("Z3804")
+  @KnownBug(value = "Z3804", failure = "to be less than: 750")
   void groupsInWhichNoRowPassesAreTriedSeveralRowsAtATime() {
     var groups = new TrialLevel(32);
     TrialLevel rows = groups.nested();

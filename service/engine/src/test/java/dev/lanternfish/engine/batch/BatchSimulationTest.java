@@ -190,7 +190,7 @@ class BatchSimulationTest {
   }
 
   @Test
-  @KnownBug("Z1148")
+  @KnownBug(value = "Z1148", failure = "Found duplicate")
   void aWorkerThatFreezesAfterItsLastCheckCreatesNoSecondBatch() {
     var world = new World(0);
     world.provider.faulty = false;

@@ -167,7 +167,7 @@ class SilentCatalogTest {
   }
 
   @Test
-  @KnownBug("Z411")
+  @KnownBug(value = "Z411", failure = "to be completed within 5S")
   void anAdministratorCanLogInToSeeWhatJobsWaitFor() throws Exception {
     try (var node = new ScriptedCoordinator("node", withHeldCatalog())) {
       catalogAnswers = new CompletableFuture<>();

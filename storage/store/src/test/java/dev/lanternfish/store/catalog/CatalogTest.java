@@ -130,7 +130,7 @@ class CatalogTest {
   }
 
   @Test
-  @KnownBug("Z2028")
+  @KnownBug(value = "Z2028", failure = "the commit may or may not have happened")
   void aCommitSucceedsThoughADeadNodeOfTheStoreHoldsTheHeadsLock() {
     catalog.commit(CatalogTest::increment);
     headLockedUntil = Duration.ofSeconds(116).toNanos();

@@ -40,7 +40,7 @@ class CatalogsTest {
   }
 
   @Test
-  @KnownBug("Z317")
+  @KnownBug(value = "Z317", failure = "the disk is full")
   void aCoordinatorOpensAStoreThatIsFull() {
     var full = new AtomicBoolean();
     var store =

@@ -346,7 +346,7 @@ class EstimatesTest {
   }
 
   @Test
-  @KnownBug("Z1448")
+  @KnownBug(value = "Z1448", failure = "keys not expected")
   void aGrowingSampleSkipsTheGroupsThatALimitDrops() throws Exception {
     assertAsksOnlyAboutEurope("@ ORDER BY 1 LIMIT 1");
   }
@@ -369,7 +369,7 @@ class EstimatesTest {
   }
 
   @Test
-  @KnownBug("Z1449")
+  @KnownBug(value = "Z1449", failure = "0.0 to be greater than")
   void aGrowingSampleIsBoughtInBatchesUnderADeadline() throws Exception {
     sql.run("ALTER GATEWAY main SET (batch = 'on', batch_poll = '1s')");
     sql.run("CLEAR MODEL CACHE");

@@ -415,7 +415,7 @@ class RenewedAnswersTest {
     }
   }
 
-  @KnownBug("Z363")
+  @KnownBug(value = "Z363", failure = "expected: 0L but was")
   @Test
   void aViewThatWasHandedOverAndIsMadeAgainWithAnotherPromptSharesItsOwnersAnswers()
       throws Exception {
@@ -442,7 +442,7 @@ class RenewedAnswersTest {
     }
   }
 
-  @KnownBug("Z363")
+  @KnownBug(value = "Z363", failure = "expected: 0L but was")
   @Test
   void aViewThatWasHandedOverAndIsMadeAgainWithTheSamePromptSharesItsOwnersAnswers()
       throws Exception {

@@ -21,7 +21,7 @@ class FullDiskJoinTest {
    * The join ends only if all nine scans of its held side get the connection before the other side
    * does. One try in ten may be so lucky, but not twelve in a row.
    */
-  @KnownBug(value = "Z3547", intermittent = true)
+  @KnownBug(value = "Z3547", failure = "due to statement timeout", intermittent = true)
   @Test
   void theSideThatWaitsGivesUpItsConnection(@TempDir Path dir) throws Exception {
     Path temporary = Files.createDirectory(dir.resolve("temporary"));

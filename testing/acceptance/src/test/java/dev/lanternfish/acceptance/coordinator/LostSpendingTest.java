@@ -115,7 +115,7 @@ class LostSpendingTest {
   }
 
   @Test
-  @KnownBug(value = "Z412", intermittent = true)
+  @KnownBug(value = "Z412", failure = "expected: \\d+.0 but was", intermittent = true)
   void aJobsFiguresCountWhatWasSentJustBeforeAKill() throws Exception {
     try (Sql admin = cluster.connect()) {
       assertThat(admin.number("SELECT calls FROM system.jobs WHERE name = 'counted'"))

@@ -81,7 +81,7 @@ class NarrowedReadingsTest extends RaceFixture {
         "SELECT n AS id, (ARRAY(SELECT $slow(id || body) FROM tickets ORDER BY id))[1] AS ok FROM notes");
   }
 
-  @KnownBug("Z3121")
+  @KnownBug(value = "Z3121", failure = "another writer changed table")
   @ParameterizedTest
   @MethodSource("answersInASubquery")
   void aJobWithAnswersInASubqueryCommitsAfterARace(String source) throws Exception {

@@ -34,7 +34,7 @@ class RacedCallsTest {
   }
 
   @Test
-  @KnownBug(value = "Z4202", intermittent = true)
+  @KnownBug(value = "Z4202", failure = "to be less than or equal to: 82L", intermittent = true)
   void aLimitTakesTheSameRowsAgain() throws Exception {
     assertThat(
             answersBought(

@@ -166,7 +166,7 @@ class CornersTest {
         "(SELECT g FROM t GROUP BY g HAVING count(*) > 9) crowded WHERE",
         "t WHERE id IN (SELECT kid + 9 FROM kinds) AND"
       })
-  @KnownBug("F14")
+  @KnownBug(value = "F14", failure = "invalid input syntax for type integer")
   void anInSubqueryThatNoRowOfAJoinReachesRaisesNoError(String rows) throws Exception {
     try (SideBySide both = SideBySide.connect(CLUSTER, POSTGRES, "public")) {
       assertThat(
@@ -177,7 +177,7 @@ class CornersTest {
   }
 
   @Test
-  @KnownBug("F14")
+  @KnownBug(value = "F14", failure = "invalid input syntax for type integer")
   void anInSubqueryInsideOneThatHasNoRowRaisesNoError() throws Exception {
     try (SideBySide both = SideBySide.connect(CLUSTER, POSTGRES, "public")) {
       assertThat(
@@ -280,7 +280,7 @@ class CornersTest {
   }
 
   @Test
-  @KnownBug("Q3")
+  @KnownBug(value = "Q3", failure = "due to statement timeout")
   void aLimitStopsAWalkOfACycleThatCountsItsSteps() throws Exception {
     assertAgrees(
         "SELECT * FROM t, LATERAL (WITH RECURSIVE r (n) AS (SELECT t.id UNION SELECT n + 1 FROM r JOIN kinds ON kid = n % 2) SELECT n FROM r LIMIT 2) x",

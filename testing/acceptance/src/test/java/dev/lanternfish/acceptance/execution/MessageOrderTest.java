@@ -101,7 +101,7 @@ class MessageOrderTest {
 
   /** No server can tell such a cancel from a late one, which must spare the next statement. */
   @Test
-  @KnownBug("K32")
+  @KnownBug(value = "K32", failure = "not found: .\"ERROR 57014\"")
   void aCancelThatOvertakesItsStatementStopsIt() throws Exception {
     assertCancelledAfter(0);
   }

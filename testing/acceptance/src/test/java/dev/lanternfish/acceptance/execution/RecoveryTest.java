@@ -173,14 +173,14 @@ class RecoveryTest {
   }
 
   @Test
-  @KnownBug(value = "K10", intermittent = true)
+  @KnownBug(value = "K10", failure = "to be less than or equal to", intermittent = true)
   void aReplayOfASampleDoesNotSpendALimitsAllowanceAgain() throws Exception {
     aReplayDoesNotSpendALimitsAllowanceAgain("(SELECT * FROM wide WHERE random() < 0.5)", "");
   }
 
   /** The window's keys do not show that no two rows tie. */
   @Test
-  @KnownBug(value = "K10", intermittent = true)
+  @KnownBug(value = "K10", failure = "to be less than or equal to", intermittent = true)
   void aReplayOfAWindowWithTiesDoesNotSpendALimitsAllowanceAgain() throws Exception {
     aReplayDoesNotSpendALimitsAllowanceAgain(
         "(SELECT 50 * row_number() OVER (PARTITION BY id % 50 ORDER BY id) - id % 50 AS id, body FROM wide)",

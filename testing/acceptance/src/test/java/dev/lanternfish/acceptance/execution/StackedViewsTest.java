@@ -153,7 +153,7 @@ class StackedViewsTest {
   }
 
   @Test
-  @KnownBug(value = "Z3383", intermittent = true)
+  @KnownBug(value = "Z3383", failure = "to be less than:", intermittent = true)
   void aFullRefreshTakesAboutAsLongAsTheFirst() throws Exception {
     sql.run(
         "INSERT INTO notes SELECT n, 1, repeat(md5(n::text), 6), 0 FROM generate_series(1, 300000) n");

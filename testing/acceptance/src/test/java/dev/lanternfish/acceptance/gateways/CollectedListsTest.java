@@ -312,7 +312,7 @@ class CollectedListsTest {
   }
 
   @Test
-  @KnownBug("Z947")
+  @KnownBug(value = "Z947", failure = "expected: 1L but was: 2L")
   void aQuestionWithTwoListsKeepsItsKeyWhenTheirTableIsRewritten() throws Exception {
     sql.run("SET model_cache = 'on'; CREATE TEMP TABLE topics (topic text)");
     for (String order : List.of("{p,q}", "{q,p}")) {

@@ -148,7 +148,7 @@ class DeadlinesTest {
   }
 
   @Test
-  @KnownBug(value = "Z2021", intermittent = true)
+  @KnownBug(value = "Z2021", failure = "Assertion", intermittent = true)
   void badLinesAndStalledBatchesAreBoughtLiveInTimeForAShortDeadline() throws SQLException {
     assertBoughtLiveWithin("6 seconds");
   }
@@ -196,7 +196,7 @@ class DeadlinesTest {
   }
 
   @Test
-  @KnownBug(value = "Z2021", intermittent = true)
+  @KnownBug(value = "Z2021", failure = "Assertion", intermittent = true)
   void aSlowCancelLosesToAShortDeadline() throws SQLException {
     assertPaidTwice("3 seconds", "2s");
   }
@@ -341,7 +341,7 @@ class DeadlinesTest {
   }
 
   @Test
-  @KnownBug("Z2021")
+  @KnownBug(value = "Z2021", failure = "Expected size")
   void aLostWorkerMakesNoOtherListItsCallsAgain() throws Exception {
     configure(Map.of("batch_stall_every", 1));
     try (FakeModel live =
@@ -402,7 +402,7 @@ class DeadlinesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"down", "full"})
-  @KnownBug(value = "Z2021", intermittent = true)
+  @KnownBug(value = "Z2021", failure = "Assertion", intermittent = true)
   void batchesGoToADearerGatewayUnderAShortDeadline(String fault) throws SQLException {
     assertBatchedAtTheDearerGateway(fault, "15 seconds");
   }
@@ -670,7 +670,7 @@ class DeadlinesTest {
   }
 
   @Test
-  @KnownBug("Z2023")
+  @KnownBug(value = "Z2023", failure = "expected: 400.0 but was")
   void anUrgentJobAndTheUnsentBatchesOfALaterOneShareNoInput() throws SQLException {
     alter("batch_queue_tokens = 8000");
     assertThat(requestsOfASecondJob("10 minutes") + requestsOf(job)).isEqualTo(DISTINCT_TEXTS);
@@ -822,7 +822,7 @@ class DeadlinesTest {
   }
 
   @Test
-  @KnownBug(value = "Z2021", intermittent = true)
+  @KnownBug(value = "Z2021", failure = "Assertion", intermittent = true)
   void flexRequestsAreLeftBeforeAShortDeadline() throws SQLException {
     assertFlexIsLeftBefore("3 seconds");
   }

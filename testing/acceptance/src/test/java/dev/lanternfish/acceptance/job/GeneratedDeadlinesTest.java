@@ -98,7 +98,7 @@ class GeneratedDeadlinesTest {
 
   @ParameterizedTest
   @MethodSource("seeds")
-  @KnownBug(value = "Z3960", intermittent = true)
+  @KnownBug(value = "Z3960", failure = "to be less than or equal to", intermittent = true)
   void soItDoesBesideACountThatStopsItsCalls(int seed) throws SQLException {
     compare(seed, List.of("SELECT * FROM (%s) t WHERE (SELECT count(*) FROM (%s) u) > 0"), 1);
   }
@@ -130,7 +130,7 @@ class GeneratedDeadlinesTest {
   }
 
   @Test
-  @KnownBug(value = "Z3524", intermittent = true)
+  @KnownBug(value = "Z3524", failure = "expected: 0L but was", intermittent = true)
   void noLiveCallGoesOutBeforeAJoinFindsItsOtherSideEmpty() throws SQLException {
     String slowlyEmpty = "SELECT id FROM generate_series(1, 3000000) id WHERE md5(id::text) = ''";
     String query =

@@ -208,7 +208,7 @@ class ConsoleTest extends InBrowser {
   }
 
   @Test
-  @KnownBug("Z3546")
+  @KnownBug(value = "Z3546", failure = "expected: 1.0 but was: 0.0")
   void aJobThatOneRowFailedCountsThatRow() throws Exception {
     browser.get(address(0));
     try (Sql sql = cluster.connect()) {

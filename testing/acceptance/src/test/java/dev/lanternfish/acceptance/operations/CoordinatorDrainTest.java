@@ -78,7 +78,7 @@ class CoordinatorDrainTest {
   }
 
   @Test
-  @KnownBug("Z2024")
+  @KnownBug(value = "Z2024", failure = "expected: 5L but was")
   void theCallsThatAreOpenAtAHandOverAreNotSentAgain() throws Exception {
     try (Sql leaver = connect(0);
         Sql survivor = connect(1)) {
@@ -127,7 +127,7 @@ class CoordinatorDrainTest {
   }
 
   @Test
-  @KnownBug(value = "Z1150", intermittent = true)
+  @KnownBug(value = "Z1150", failure = "expected: 20.0 but was", intermittent = true)
   void theHistoryHasABatchThatIsBilledBetweenTwoRuns() throws Exception {
     int leader = leader();
     try (FakeModel provider = FakeModel.start(Map.of("batch_median", "1s", "batch_sigma", 0));

@@ -176,7 +176,7 @@ class ListOrderTest {
   }
 
   @Test
-  @KnownBug("Z3564")
+  @KnownBug(value = "Z3564", failure = "not to contain: \"Top 3\"")
   void aLimitStopsAnEndlessListBesideALargeTable() throws Exception {
     try (Sql session = CLUSTER.connect()) {
       session.run("CREATE TEMP TABLE wide AS SELECT repeat(hash, 9) AS key FROM ids");

@@ -72,7 +72,7 @@ class MovedCallsTest {
         "SELECT t.id FROM (SELECT * FROM tickets WHERE ai_filter(body, 'A number?')) t JOIN teams ON body::int = teams.id",
         "SELECT (SELECT id FROM notes WHERE ticket = t.id) FROM tickets t WHERE ai_filter(body, 'One note?')"
       })
-  @KnownBug("K21")
+  @KnownBug(value = "K21", failure = "invalid input syntax|more than one row")
   void aRowThatAModelRejectsRaisesNoError(String statement) throws Exception {
     CLUSTER.gateway().configure(Map.of("true_percent", 0));
 
@@ -181,7 +181,7 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("Z613")
+  @KnownBug(value = "Z613", failure = "to be less than or equal to: 3L")
   void aPredicateBelowTwoSubqueriesThatCanFailWaitsForAJoin() throws Exception {
     sql.run(
         "SELECT x.* FROM (SELECT id, %1$s FROM tickets t WHERE ai_filter(body, 'Is it?') AND %1$s < 9) x JOIN teams USING (id)"
@@ -308,7 +308,7 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("Z264")
+  @KnownBug(value = "Z264", failure = "to be greater than: 42L")
   void aLargeComputedLimitAsksAboutManyRowsAtOnce() throws Exception {
     CLUSTER.gateway().configure(Map.of("tail_min", "5s", "tail_max", "5s"));
     sql.run("SET statement_timeout = '3s'");
@@ -444,7 +444,7 @@ class MovedCallsTest {
         "SELECT id FROM notes, generate_series(id, id) WHERE ai_filter(body, 'Is it?') EXCEPT SELECT id FROM notes WHERE id < 200 ORDER BY 1 LIMIT 10",
         "SELECT nth_value(ai_complete(body), 2) OVER (ORDER BY id ROWS 2 PRECEDING) FROM notes ORDER BY id DESC LIMIT 10"
       })
-  @KnownBug("Z3581")
+  @KnownBug(value = "Z3581", failure = "to be less than or equal to: 84L")
   void aLimitStopsCallsInAnyPlan(String query) throws Exception {
     aLimitStopsCallsThroughGroupsAndSets(query);
   }
@@ -462,7 +462,7 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("Z3803")
+  @KnownBug(value = "Z3803", failure = "to be less than or equal to: 42L")
   void aSubqueryOnAPlainListSparesOtherGroupsUnderALimit() throws Exception {
     assertThat(
             sql.rows(
@@ -472,7 +472,7 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("Z3582")
+  @KnownBug(value = "Z3582", failure = "to be less than or equal to: 84L")
   void aLimitOverManyGroupsAsksNothingAfterItsLast() throws Exception {
     aLimitStopsCallsThroughGroupsAndSets(
         "SELECT n, count(*) FROM topics WHERE ai_filter(topic, 'Is it?') = (n <= 10 OR n > 400) GROUP BY 1 ORDER BY 1 LIMIT 10");

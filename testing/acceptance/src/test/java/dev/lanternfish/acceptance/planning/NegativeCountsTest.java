@@ -160,7 +160,7 @@ class NegativeCountsTest {
   }
 
   @Test
-  @KnownBug("Z4365")
+  @KnownBug(value = "Z4365", failure = "but was: \"2201W\"")
   void norIfItsOnLeavesTheRowOutByAnotherColumn() {
     aCountDoesNoHarmIfItsSubqueryCanBeSpared(
         "SELECT s.id FROM (VALUES (1, 2), (2, -1), (3, 1)) c (id, n) JOIN LATERAL (SELECT id FROM rights ORDER BY 1 LIMIT n) s ON c.id <> 2 WHERE s.id > c.id");

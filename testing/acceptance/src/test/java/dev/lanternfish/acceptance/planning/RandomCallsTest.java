@@ -58,7 +58,10 @@ class RandomCallsTest {
   /** In these, answers leave one side of a join without rows, so the other need never start. */
   @ParameterizedTest
   @ValueSource(ints = {10_326, 10_404, 10_926})
-  @KnownBug(value = "K31", intermittent = true)
+  @KnownBug(
+      value = "K31",
+      failure = "calls of seed .* to be less than or equal to",
+      intermittent = true)
   void aJoinWithAnEmptySideAsksNothingAboutTheOther(int seed) throws SQLException {
     checkAlone(seed);
   }

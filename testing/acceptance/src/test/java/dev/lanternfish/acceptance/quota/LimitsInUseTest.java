@@ -279,7 +279,7 @@ class LimitsInUseTest {
   }
 
   @Test
-  @KnownBug("Z3602")
+  @KnownBug(value = "Z3602", failure = "to be less than or equal to: 50000L")
   void aBudgetHoldsIfTheFirstRepliesReasonAtGreatLength() throws Exception {
     AtomicLong billed = new AtomicLong();
     try (var gateway =
@@ -360,7 +360,7 @@ class LimitsInUseTest {
   }
 
   @Test
-  @KnownBug("Z2039")
+  @KnownBug(value = "Z2039", failure = "not expected: ..\"failed\"")
   void aJobOutlivesAMoveThatRaisesALimitAndRenamesItsModel() throws Exception {
     define("renamed", model.url(), "requests_per_second = 50");
     sql.run("SUBMIT JOB renamed AS CREATE TABLE renamed AS " + answers("renamed", 1500));

@@ -217,7 +217,7 @@ class RestoredStoreTest {
   }
 
   @Test
-  @KnownBug("Z3503")
+  @KnownBug(value = "Z3503", failure = "to be less than: 25L")
   void aJobSamplesThePartnersOfEachRowAsBefore() throws SQLException {
     assertResumedJobFindsItsAnswers("paired");
   }
