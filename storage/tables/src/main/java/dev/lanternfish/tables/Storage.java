@@ -139,7 +139,7 @@ public final class Storage implements Scanner, AutoCloseable {
   @Override
   public PageSource open(Scan scan, Split split) {
     Scan read = ofCopy(scan);
-    return FileListing.open(read, split).orElseGet(() -> scanner(read).open(read, split));
+    return scanner(read).open(read, split);
   }
 
   /** As {@link #open}, for only the rows at these positions of one file of our own tables. */
@@ -228,8 +228,10 @@ public final class Storage implements Scanner, AutoCloseable {
   public ScanSource files(
       String format, String path, Map<String, String> options, ZoneId zone, Interpretation kept) {
     TextOptions given = new TextOptions(options, zone);
-    if (given.has(Loads.ON_CHANGE)) {
-      throw TextOptions.invalid(Loads.ON_CHANGE, "needs only_new => true");
+    for (String option : List.of(Loads.ON_CHANGE, Loads.MAY_DROP_ROWS)) {
+      if (given.has(option)) {
+        throw TextOptions.invalid(option, "needs only_new => true");
+      }
     }
     return switch (format) {
       case "csv", "json", "parquet" ->
@@ -406,6 +408,7 @@ public final class Storage implements Scanner, AutoCloseable {
   private Scanner scanner(Scan scan) {
     return switch (scan.source()) {
       case ScanSource.Table table -> table.outside() == null ? tableScanner : catalogs.scanner();
+      case ScanSource.Files files when FileListing.isListing(files) -> new FileListing();
       case ScanSource.Files files ->
           files.format() == ScanSource.Format.PARQUET ? parquetScanner : textScanner;
       case ScanSource.Remote _ -> catalogs.postgres();

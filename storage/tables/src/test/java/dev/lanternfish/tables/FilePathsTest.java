@@ -9,6 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
+import com.google.common.collect.Iterables;
+import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Interval;
 import dev.lanternfish.core.type.SqlType;
@@ -25,6 +27,9 @@ import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.apache.parquet.format.ConvertedType;
@@ -267,6 +272,87 @@ class FilePathsTest extends FileReading {
           SqlState.FEATURE_NOT_SUPPORTED,
           "export it first");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "**/*.parquet", "t", "t/d*/**", "t/data", "t/data/day=1/a*"})
+  void anIcebergTablesDataIsRefused(String pattern) throws IOException {
+    parquet("t/data/day=1/a.parquet", SqlType.BIGINT, 1L);
+    write("t/metadata/00001-a.metadata.json", "{\"v\": 1}");
+
+    assertFails(
+        () -> read("parquet", directory.resolve(pattern)),
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "read_iceberg");
+    assertThat(read("json", directory.resolve("t/metadata"))).containsExactly("v", "1");
+  }
+
+  @Test
+  void otherFoldersOfDataAndMetadataAreRead() throws IOException {
+    parquet("t/data/a.parquet", SqlType.BIGINT, 1L);
+    write("t/metadata/notes.json", "{}");
+
+    assertThat(read("parquet", directory.resolve("t/data"))).containsExactly("v", "1");
+  }
+
+  /** Writes that commit, fail, retry a task or overwrite, against the rows that they leave. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void onlyTheFilesThatDatabricksHasCommittedAreRead(int seed) throws IOException {
+    var random = new SplittableRandom(seed);
+    // This file's markers have been cleaned up.
+    Map<String, String> live = new TreeMap<>(Map.of("part-tid-1-a.csv", "1"));
+    write("t/part-tid-1-a.csv", "v\n1");
+    for (int id = 2; id < 9; id++) {
+      String name = "part-tid-" + id + "-a.csv";
+      write("t/_started_" + id, "");
+      write("t/" + name, "v\n" + id);
+      if (random.nextBoolean()) {
+        write("t/part-tid-" + id + "-lost.csv", "v\n" + id);
+      }
+      if (random.nextInt(3) > 0) {
+        List<String> removed = random.nextInt(3) == 0 ? List.copyOf(live.keySet()) : List.of();
+        removed.forEach(live::remove);
+        live.put(name, String.valueOf(id));
+        write(
+            "t/_committed_" + id,
+            new String(Json.write(Map.of("added", List.of(name), "removed", removed)), UTF_8));
+      }
+      for (String pattern : List.of("", "t", "t/part-*", "*/*.csv")) {
+        assertThat(read("csv", directory.resolve(pattern)))
+            .containsExactlyInAnyOrderElementsOf(Iterables.concat(List.of("v"), live.values()));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"", "t", "t/day=1", "t/day=1/part*", "t/*/*.csv"})
+  void onlyTheFilesThatASparkStreamListsAreRead(String pattern) throws IOException {
+    String entry = "\n{\"path\": \"s3a://moved/day=1/%s.csv\", \"action\": \"add\"}";
+    for (String name : List.of("part a", "part-b", "part-lost", "part-expired")) {
+      write("t/day=1/" + name + ".csv", "v\n" + name);
+    }
+    write("t/_spark_metadata/8", "v1" + entry.formatted("part-expired"));
+    write("t/_spark_metadata/9.compact", "v1" + entry.formatted("part%20a"));
+    write("t/_spark_metadata/10", "v1" + entry.formatted("part-b"));
+    write("t/_spark_metadata/.11.tmp", "v1" + entry.formatted("part-lost"));
+
+    assertThat(read("csv", directory.resolve(pattern)))
+        .extracting(row -> row.replaceFirst("[|,].*", ""))
+        .containsExactly("v", "part a", "part-b");
+  }
+
+  @Test
+  void aCommitThatCannotBeReadIsNamed() throws IOException {
+    write("t/part-tid-1-a.csv", "v\n1");
+    write("t/_committed_1", "{\"added\": [");
+
+    assertFails(() -> read("csv", directory), SqlState.DATA_CORRUPTED, "_committed_1");
+  }
+
+  private void write(String name, String content) throws IOException {
+    Files.createDirectories(directory.resolve(name).getParent());
+    Files.writeString(directory.resolve(name), content);
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.lanternfish.expr.value;
 import com.google.common.collect.MapMaker;
 import dev.lanternfish.core.statement.StatementContext;
 import java.util.Collections;
+import java.util.Locale;
 import java.util.Set;
 
 /**
@@ -14,7 +15,14 @@ public final class TimeWords {
   private static final Set<StatementContext> MET =
       Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
+  private static final Set<String> WORDS = Set.of("now", "today", "tomorrow", "yesterday");
+
   private TimeWords() {}
+
+  /** Whether a text is one of those words. */
+  public static boolean includes(String text) {
+    return WORDS.contains(text.trim().toLowerCase(Locale.ROOT));
+  }
 
   public static void note(StatementContext context) {
     MET.add(context);

@@ -3,6 +3,10 @@ package dev.lanternfish.sql.bind;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.expr.type.Category;
+import dev.lanternfish.expr.value.TimeWords;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.ColumnDefinition;
@@ -124,6 +128,19 @@ final class NewFiles {
         new DataStatement.Insert(
             statement.sql(),
             new Change.Insert(With.NONE, change.target(), List.of(), nothing, change.returning())));
+  }
+
+  /**
+   * The value of a literal. In a load, a time such as 'today' stays a cast of its text, so that the
+   * check of the plan sees that it reads the clock.
+   */
+  Term showingClock(Term.Literal written, Term.Literal value) {
+    return !source.calls.isEmpty()
+            && Category.of(value.type()) == Category.DATETIME
+            && written.value() instanceof String text
+            && TimeWords.includes(text)
+        ? new Term.Special(Expr.Form.CAST, List.of(Terms.text(text)), value.type())
+        : value;
   }
 
   private static Map<String, Flow> define(With with, Map<String, Flow> outer) {

@@ -43,7 +43,7 @@ final class Typing {
       Expr cast = Casts.coerce(new Expr.Constant(term.type(), literal.value()), type, castContext);
       Term.Literal typed = new Term.Literal(type, evaluate(cast));
       findings.timeLiterals().noteRead(term, typed, context.timeZone());
-      return typed;
+      return findings.newFiles().showingClock(literal, typed);
     }
     if (Terms.isUntyped(term) && parameters instanceof Parameters.Inferred inferred) {
       return cast(inferred.settle(term, type), type, castContext);

@@ -9,6 +9,7 @@ import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.engine.write.MaterializedViews;
+import dev.lanternfish.engine.query.WriteLoads;
 import dev.lanternfish.engine.write.Writes;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.sql.BoundStatement;
@@ -49,6 +50,7 @@ public final class Explains {
     }
     BoundStatement bound = new Queries(scope).binder().bind(statement, scope.parameters());
     new ColumnRules(scope, bound).require();
+    WriteLoads.check(scope, statement, bound);
     return new Writes(scope).explain(bound);
   }
 

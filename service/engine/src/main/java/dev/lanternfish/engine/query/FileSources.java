@@ -10,7 +10,6 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.syntax.QualifiedName;
@@ -159,8 +158,7 @@ public final class FileSources {
 
   /** For a write to another system, with whose rows no record of files could commit. */
   public void refuseOnlyNew() {
-    if (scope.caller().pinnedFiles().values().stream()
-        .anyMatch(source -> Load.of(source).isPresent())) {
+    if (hasOnlyNew()) {
       throw noRecordOutside();
     }
   }
@@ -173,12 +171,13 @@ public final class FileSources {
     loads().forEach(Load::requireRelatedFiles);
   }
 
-  public WriteLoads loadsOf(BoundStatement write) {
-    return new WriteLoads(scope, write, loads());
+  boolean hasOnlyNew() {
+    return scope.caller().pinnedFiles().values().stream()
+        .anyMatch(source -> Load.of(source).isPresent());
   }
 
   /** The calls with {@code only_new} that have something to record. */
-  private List<Load> loads() {
+  List<Load> loads() {
     return loads(scope.caller().pinnedFiles());
   }
 

@@ -1,122 +1,128 @@
 package dev.lanternfish.engine.query;
 
-import com.google.common.collect.Sets;
+import static com.google.common.base.Verify.verify;
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
-import dev.lanternfish.planner.load.AdmittedFiles;
+import dev.lanternfish.planner.load.LoadPlan;
 import dev.lanternfish.planner.load.NewFiles;
+import dev.lanternfish.planner.load.Spine;
 import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.tables.files.FileListing;
-import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.load.Load;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Decides what one write records of the files that its calls with {@code only_new} found. */
+/** The files that a write takes, and records, of those that its call with {@code only_new} found. */
 public final class WriteLoads {
-  private final StatementScope scope;
-  private final List<Supplier<Optional<Load>>> decisions = new ArrayList<>();
-  private final List<UnaryOperator<Query>> marks = new ArrayList<>();
+  private final DataStatement statement;
 
-  WriteLoads(StatementScope scope, BoundStatement write, List<Load> found) {
-    this.scope = scope;
-    for (Load load : found) {
-      if (load.source().files().isEmpty()) {
-        decisions.add(() -> Optional.of(load));
-        continue;
-      }
-      NewFiles files = describe(load.source(), write);
-      marks.add(files::settleLimits);
-      boolean isJudgedByNow =
-          scope.caller().hasFixedClock() && files.rejectsLaterRows(write.query());
-      var admitted =
-          new AdmittedFiles(files.settleLimits(write.query()), files, query -> run(query, files));
-      if (admitted.needsAnswers()) {
-        // The write buys them, in a job's pieces and by its deadline.
-        marks.add(query -> files.replace(query, FileListing::loadingNone));
-        decisions.add(() -> only(load, withFittingHeaders(files, admitted.find()), isJudgedByNow));
-      } else {
-        Set<String> tags = admitted.find();
-        Optional<Load> decided = only(load, tags, isJudgedByNow);
-        decisions.add(() -> decided);
-        Set<String> others = Sets.difference(files.tags(), tags);
-        if (!others.isEmpty()) {
-          marks.add(query -> files.replace(query, all -> FileListing.notLoading(all, others)));
-        }
-      }
+  /** Null if there is nothing to load or to record. */
+  private final @Nullable Load taken;
+
+  private final List<Load> toRecord;
+
+  private WriteLoads(DataStatement statement, @Nullable Load taken, List<Load> toRecord) {
+    this.statement = statement;
+    this.taken = taken;
+    this.toRecord = toRecord;
+  }
+
+  /** Fails if the write could lose rows of its new files. It reads nothing. */
+  public static void check(StatementScope scope, DataStatement statement, BoundStatement write) {
+    if (new FileSources(scope).hasOnlyNew()) {
+      var _ = plan(statement, write);
     }
   }
 
-  /** The write, made to keep out just the files that stay new, and to know which those are. */
-  public BoundStatement mark(BoundStatement write) {
-    BoundStatement marked = write;
-    for (UnaryOperator<Query> mark : marks) {
-      marked = marked.over(mark.apply(marked.query()));
+  /**
+   * Checks the write, and chooses its files.
+   *
+   * @param hasRaced whether it is a job that has moved to a later version of its target
+   */
+  public static WriteLoads choose(
+      StatementScope scope, DataStatement statement, BoundStatement write, boolean hasRaced) {
+    var sources = new FileSources(scope);
+    LoadPlan plan = sources.hasOnlyNew() ? plan(statement, write).orElse(null) : null;
+    if (plan == null) {
+      // A call without new files may still have files in doubt to record.
+      verify(sources.loads().stream().allMatch(load -> load.source().files().isEmpty()), "a load's files are not in its plan");
+      return new WriteLoads(statement, null, complete(scope, sources.loads()));
     }
-    return marked;
-  }
-
-  /** Call it once the rows are written. */
-  public List<Load> toRecord() {
-    return decisions.stream().flatMap(decision -> decision.get().stream()).toList();
-  }
-
-  private NewFiles describe(ScanSource.Files source, BoundStatement write) {
-    return new NewFiles(
-        source,
-        FileListing.tagged(source),
-        FileListing.of(source),
-        FileListing::tag,
-        FileListing.pathColumns(source),
-        switch (write) {
-          case BoundStatement.Rows _ -> null;
-          case BoundStatement.Append append -> append.table().source();
-          case BoundStatement.Rewrite rewrite -> rewrite.table().source();
-        },
-        scope.caller().settings().models().cache() != ModelSettings.Cache.OFF);
-  }
-
-  private List<List<@Nullable Object>> run(Query query, NewFiles files) {
-    return new Queries(scope).collectAside(files.replace(query, FileListing::loadingNone));
-  }
-
-  /** A write that cannot know which files it loads compares no header, so this scan must. */
-  private Set<String> withFittingHeaders(NewFiles files, Set<String> tags) {
-    if (!tags.isEmpty() && files.source().format() == ScanSource.Format.CSV) {
-      var _ = new Queries(scope).collectAside(files.countRows(tags));
-    }
-    return tags;
-  }
-
-  private Optional<Load> only(Load load, Set<String> tags, boolean isJudgedByNow) {
-    Load used = load.only(file -> tags.contains(FileListing.tag(file)));
-    if (isJudgedByNow) {
-      used.source().files().forEach(this::requireEarlierThanNow);
-    }
-    return Optional.of(used).filter(some -> !some.recordsNothing()).map(this::complete);
-  }
-
-  private void requireEarlierThanNow(ScanSource.File file) {
-    if (Location.arrival(file).isAfter(scope.caller().now())) {
+    if (scope.caller().hasFixedClock() && plan.needsFreshClock()) {
       throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "file \"%s\" has arrived since this transaction's now(), so a test against that could reject its rows for good: load it in the first statement, or test against clock_timestamp()"
-              .formatted(file.uri()));
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "a load with only_new that tests rows against now() must be the first statement of its transaction, since a file may be newer than that time: run it first, or test against clock_timestamp()");
     }
+    Load taken = sources.loads().getFirst();
+    if (plan.choice().orElse(null) instanceof Query choice) {
+      taken = passing(scope, taken, choice, "");
+      if (hasRaced) {
+        // It takes no file that was not due at SUBMIT, and none that its target now rules out.
+        var target = (ScanSource.Table) requireNonNull(target(write));
+        taken = passing(scope, taken, choice, " on " + target.metadataLocation());
+      }
+    }
+    return new WriteLoads(
+        statement, taken, complete(scope, taken.recordsNothing() ? List.of() : List.of(taken)));
+  }
+
+  /** Empty without new files, since only those show which columns are folders. */
+  private static Optional<LoadPlan> plan(DataStatement statement, BoundStatement write) {
+    return Spine.of(write.query(), source -> Load.of(source).isPresent())
+        .filter(spine -> !spine.source().files().isEmpty())
+        .map(
+            spine ->
+                new LoadPlan(
+                    spine,
+                    describe(spine.source()),
+                    target(write),
+                    statement instanceof DataStatement.Merge));
+  }
+
+  private static NewFiles describe(ScanSource.Files source) {
+    return new NewFiles(
+        FileListing.withUris(source),
+        FileListing.of(source),
+        FileListing.pathColumns(source),
+        new Load(source).mayDropRows());
+  }
+
+  private static @Nullable ScanSource target(BoundStatement write) {
+    return switch (write) {
+      case BoundStatement.Rows _ -> null;
+      case BoundStatement.Append append -> append.table().source();
+      case BoundStatement.Rewrite rewrite -> rewrite.table().source();
+    };
+  }
+
+  /** A job keeps the choice, so that all its runs write and record the same files. */
+  private static Load passing(StatementScope scope, Load load, Query choice, String occasion) {
+    Supplier<byte[]> choose =
+        () ->
+            Json.write(
+                new Queries(scope).collectAside(choice).stream().map(List::getFirst).toList());
+    Set<String> uris =
+        Set.of(
+            Json.read(scope.caller().once("chosen files" + occasion, choose), String[].class));
+    return load.only(file -> uris.contains(file.uri()));
   }
 
   /** That may take long, so a job does it only once. */
-  private Load complete(Load load) {
+  private static List<Load> complete(StatementScope scope, List<Load> loads) {
+    return loads.stream().map(load -> complete(scope, load)).toList();
+  }
+
+  private static Load complete(StatementScope scope, Load load) {
     load.requireRelatedFiles();
     Supplier<byte[]> complete =
         () -> {
@@ -127,5 +133,16 @@ public final class WriteLoads {
     return Json.read(
         scope.caller().once("load " + Hashing.sha256().hashBytes(Json.write(load)), complete),
         Load.class);
+  }
+
+  /** Any binding of the write, over just the files that it takes. */
+  public BoundStatement narrow(BoundStatement write) {
+    return taken == null
+        ? write
+        : write.over(plan(statement, write).orElseThrow().over(taken.source().files()));
+  }
+
+  public List<Load> toRecord() {
+    return toRecord;
   }
 }

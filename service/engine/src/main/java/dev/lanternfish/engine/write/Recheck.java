@@ -11,6 +11,7 @@ import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.ScratchTables;
 import dev.lanternfish.engine.query.StatementCatalog;
 import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.query.WriteLoads;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
@@ -141,8 +142,10 @@ public final class Recheck {
     return leftOut;
   }
 
-  /** The write without its contested changes. */
-  BoundStatement apply(DataStatement statement, BoundStatement write, Table target) {
+  /** The write without its contested changes. Each reading of a load takes the same files. */
+  BoundStatement apply(
+      DataStatement statement, BoundStatement bound, WriteLoads loads, Table target) {
+    BoundStatement write = loads.narrow(bound);
     Map<String, ScanSource.Table> firstTarget =
         Map.of(target.source().metadataLocation(), concurrent.firstTarget());
     var decisions = new Decisions(write);
@@ -160,7 +163,7 @@ public final class Recheck {
     boolean readsCatalogs =
         scans(plan(scope, own)).stream()
             .anyMatch(scan -> scan.source() instanceof ScanSource.Coordinator);
-    Present present = readsCatalogs ? null : present(statement, write);
+    Present present = readsCatalogs ? null : present(statement, write, loads);
     if (present != null && reads.equals(reads(later, present.list("own", Map.of(), Fills.NONE)))) {
       return write;
     }
@@ -266,7 +269,7 @@ public final class Recheck {
    * Null if a source cannot be read as it is now, which leaves the later and stale readings empty.
    * The statement is bound again, since that matches its files and reads a literal such as 'today'.
    */
-  private @Nullable Present present(DataStatement statement, BoundStatement write) {
+  private @Nullable Present present(DataStatement statement, BoundStatement write, WriteLoads loads) {
     Map<String, ScanSource.Table> sources = concurrent.laterSources();
     if (sources == null
         || scans(plan(scope, write.query())).stream()
@@ -274,8 +277,8 @@ public final class Recheck {
       return null;
     }
     try {
-      return new Present(
-          new Decisions(new Queries(later).binder().bind(statement, scope.parameters())), sources);
+      BoundStatement again = new Queries(later).binder().bind(statement, scope.parameters());
+      return new Present(new Decisions(loads.narrow(again)), sources);
     } catch (SqlException e) {
       if (AssignmentFailure.passes(e)) {
         throw e;

@@ -89,11 +89,13 @@ public final class Writes {
     if (new FileSources(scope).renewOtherSources()) {
       return run(statement, recheck);
     }
-    WriteLoads loads = new FileSources(scope).loadsOf(write);
+    WriteLoads loads = WriteLoads.choose(scope, statement, write, recheck != null);
     BoundStatement checked =
-        recheck == null ? write : recheck.apply(statement, write, table(target(statement, write)));
+        recheck == null
+            ? loads.narrow(write)
+            : recheck.apply(statement, write, loads, table(target(statement, write)));
     Written written =
-        switch (loads.mark(checked)) {
+        switch (checked) {
           case BoundStatement.Rows bound ->
               new Written(
                   append(
@@ -168,6 +170,7 @@ public final class Writes {
     if (!(statement instanceof DataStatement.CreateTableAs create && skips(create))) {
       checkTarget(statement, bound);
     }
+    WriteLoads.check(scope, statement, bound);
     PlannedQuery plan = plan(bound);
     new Executions(scope).lookUpDescribed(plan);
     queries.remarkOnJob(plan);

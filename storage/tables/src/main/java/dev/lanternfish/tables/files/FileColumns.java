@@ -35,6 +35,7 @@ final class FileColumns {
       List.of(
           "only_new",
           "on_change",
+          "may_drop_rows",
           "filename",
           "lossy",
           "null",

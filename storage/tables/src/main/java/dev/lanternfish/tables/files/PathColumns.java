@@ -120,8 +120,8 @@ final class PathColumns {
         continue;
       }
       Column column = columns.get(position);
-      if (column.equals(FileListing.TAG)) {
-        values.put(position, new Channel.Constant(SqlType.TEXT, FileListing.tag(file)));
+      if (column.equals(FileListing.URI)) {
+        values.put(position, new Channel.Constant(SqlType.TEXT, file.uri()));
       } else if (column.name().equals(FILENAME) && options.flag(FILENAME, false)) {
         values.put(
             position, new Channel.Constant(SqlType.TEXT, file.uri().replaceFirst("^file://", "")));
@@ -142,6 +142,12 @@ final class PathColumns {
       }
     }
     return values;
+  }
+
+  /** Whether these folders give values to a column that the files have too. */
+  static boolean allFit(Column column, Set<String> folders, TextOptions options) {
+    return !column.type().equals(SqlType.JSONB)
+        && folders.stream().allMatch(written -> fits(column, written, options));
   }
 
   /** A folder such as day=05 may only share its name with the files' own column of dates. */

@@ -96,9 +96,9 @@ record TextReading(Scan scan, TextOptions options) {
     Map<Integer, Object> defaults = new HashMap<>();
     PathColumns.values(scan, stored, i -> file.mayLack(columns.get(i).name()))
         .forEach((position, constant) -> defaults.compute(position, (_, _) -> constant.value()));
-    Lookahead sampled = new Lookahead(lines(stored, top == null ? file : top));
+    Lookahead sampled = new Lookahead(lines(top == null ? file : top));
     return new LinePages(
-            top == null ? sampled : lines(stored, file),
+            top == null ? sampled : lines(file),
             sampled.sample(),
             TableColumn.of(source().columns()),
             scan.columns(),
@@ -117,7 +117,7 @@ record TextReading(Scan scan, TextOptions options) {
         .keySet();
   }
 
-  private Lines lines(ScanSource.File stored, TextFile file) {
+  private Lines lines(TextFile file) {
     List<Column> columns = FileNaming.written(source());
     int own = PathColumns.ownColumns(source());
     List<String> earlier = Feed.before(source()).orElse(Feed.NONE).expectedOf(source());
@@ -129,7 +129,7 @@ record TextReading(Scan scan, TextOptions options) {
             new TextFile.Others(
                 earlier.isEmpty() ? Lists.transform(ofFirstFile, Column::name) : earlier,
                 !earlier.isEmpty(),
-                () -> FileListing.isLoaded(source(), stored),
+                () -> true,
                 IntStream.range(0, own)
                     .filter(i -> source().has(Note.READ, source().columns().get(i)))
                     .mapToObj(i -> columns.get(i).name())

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.io;
 
+import com.google.common.collect.Maps;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
@@ -8,8 +9,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A path that stands for several files: {@code *} and {@code ?} match within a name, {@code **}
@@ -31,7 +34,14 @@ record FilePattern(ObjectStore store, String key) {
   private static final Pattern LAST_PARTITION =
       Pattern.compile("(?<=^|/)(?:[^/]*=[^/]*|[\\d-]+)/$");
 
-  /** Skips empty files, and names that start with a dot or an underscore, as Spark's markers do. */
+  private static final Pattern DATA_FOLDER = Pattern.compile("(?<=^|/)data/");
+  private static final Pattern ICEBERG_METADATA =
+      Pattern.compile("((?:.*/)?)metadata/[^/]+\\.metadata\\.json(?:\\.gz)?", Pattern.DOTALL);
+
+  /**
+   * Skips empty files, names that start with a dot or an underscore, as Spark's markers do, and the
+   * files that those markers show not to be committed.
+   */
   List<ObjectStore.Listed> matches() {
     String glob =
         key.contains("*") || key.contains("?")
@@ -56,7 +66,60 @@ record FilePattern(ObjectStore store, String key) {
         || (!prefix.equals(folder) && exists(folder + HUDI_PARTITION))) {
       throw inTable("Hudi");
     }
-    return matches;
+    if (anyLiesBelow(matches, icebergData(listed, folder))) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "\"%s\" is in an Iceberg table, whose files include rows that were deleted or replaced; read the table with read_iceberg"
+              .formatted(store.uri(key)));
+    }
+    var commits = new SparkCommits(store);
+    List<ObjectStore.Listed> committed =
+        commits.ofBatches(
+            matches,
+            withMarkers(listed, prefix, folder),
+            () -> withMarkers(store.list(prefix), prefix, folder));
+    return commits.ofStreams(committed, streamLogs(listed, folder));
+  }
+
+  /** A listing by the start of a name lacks the markers that lie beside its files. */
+  private List<ObjectStore.Listed> withMarkers(
+      List<ObjectStore.Listed> listed, String prefix, String folder) {
+    if (prefix.equals(folder)) {
+      return listed;
+    }
+    return Stream.of(
+            listed, list(folder + SparkCommits.STARTED), list(folder + SparkCommits.COMMITTED))
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** By the folder that a stream writes to, the files of its log. */
+  private Map<String, List<ObjectStore.Listed>> streamLogs(
+      List<ObjectStore.Listed> listed, String folder) {
+    Set<String> sinks = foldersWith(SparkCommits.STREAM_LOG, listed, folder);
+    sinks.addAll(upToPartitionsRoot(folder));
+    return Maps.filterValues(
+        Maps.toMap(sinks, sink -> list(sink + SparkCommits.STREAM_LOG)), log -> !log.isEmpty());
+  }
+
+  /** The folders named data that lie beside a table's metadata, below or above the given one. */
+  private Set<String> icebergData(List<ObjectStore.Listed> listed, String folder) {
+    Stream<ObjectStore.Listed> above =
+        DATA_FOLDER
+            .matcher(folder)
+            .results()
+            .flatMap(data -> list(folder.substring(0, data.start()) + "metadata/").stream());
+    // A pattern such as t/d*/** lists the data, but not the metadata beside it.
+    Stream<ObjectStore.Listed> beside =
+        listed.stream().anyMatch(found -> found.key().startsWith(folder + "data/"))
+            ? list(folder + "metadata/").stream()
+            : Stream.empty();
+    return Stream.of(listed.stream(), above, beside)
+        .flatMap(each -> each)
+        .map(found -> ICEBERG_METADATA.matcher(found.key()))
+        .filter(Matcher::matches)
+        .map(table -> table.group(1) + "data/")
+        .collect(Collectors.toSet());
   }
 
   private SqlException inTable(String format) {
@@ -89,20 +152,31 @@ record FilePattern(ObjectStore store, String key) {
   }
 
   private boolean exists(String prefix) {
+    return !list(prefix).isEmpty();
+  }
+
+  private List<ObjectStore.Listed> list(String prefix) {
     try {
-      return !store.list(prefix).isEmpty();
+      return store.list(prefix);
     } catch (StoreException e) {
       // A reader may have rights to nothing but the path that it names.
       if (e.isUnclear()) {
         throw e;
       }
-      return false;
+      return List.of();
     }
   }
 
   private boolean liesInTable(String folder, String log) {
+    return upToPartitionsRoot(folder).stream().anyMatch(each -> exists(each + log));
+  }
+
+  /** A folder, and those above it of which it may be a partition. */
+  private static List<String> upToPartitionsRoot(String folder) {
     String above = LAST_PARTITION.matcher(folder).replaceFirst("");
-    return exists(folder + log) || (!above.equals(folder) && liesInTable(above, log));
+    return above.equals(folder)
+        ? List.of(folder)
+        : Stream.concat(Stream.of(folder), upToPartitionsRoot(above).stream()).toList();
   }
 
   private static Pattern regex(String glob) {

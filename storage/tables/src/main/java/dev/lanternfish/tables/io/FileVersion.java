@@ -27,7 +27,6 @@ final class FileVersion {
   private static final long MAX_DIGESTED_BYTES = 64 << 20;
   private static final int MAX_DIGESTED_FILES = 1_000;
   private static final String DIGEST = " digest ";
-  private static final Pattern CHANGE_TIME = Pattern.compile("-?\\d+ (\\S+Z)");
 
   private final Location location;
   private final ScanSource.File found;
@@ -43,14 +42,6 @@ final class FileVersion {
     return files.size() <= MAX_DIGESTED_FILES
         && files.stream().allMatch(file -> file.tag() != null)
         && files.stream().mapToLong(ScanSource.File::bytes).sum() <= MAX_DIGESTED_BYTES;
-  }
-
-  /** On a disk a file's tag has the time of its inode's last change, which a rename moves too. */
-  static Instant arrival(ScanSource.File file) {
-    Matcher changed = CHANGE_TIME.matcher(requireNonNullElse(file.tag(), ""));
-    return changed.lookingAt()
-        ? Instant.parse(changed.group(1))
-        : Instant.EPOCH.plus(file.version(), ChronoUnit.MICROS);
   }
 
   static boolean hasDigest(ScanSource.File file) {

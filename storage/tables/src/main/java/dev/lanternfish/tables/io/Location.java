@@ -178,11 +178,6 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
     return file.uri().startsWith("file:") && file.tag() != null && !FileVersion.hasDigest(file);
   }
 
-  /** When a file got its content and its name, by its store's clock. */
-  public static Instant arrival(ScanSource.File file) {
-    return FileVersion.arrival(file);
-  }
-
   /** This file with what {@link #hasSameContent} needs, for which it may read all of it. */
   public ScanSource.File withDigest(ScanSource.File file) {
     return FileVersion.withDigest(this, file);

@@ -76,6 +76,11 @@ public record Load(ScanSource.Files source) {
     return new Load(source.withFiles(source.files().stream().filter(kept).toList()));
   }
 
+  /** Whether the user lets it drop rows that a later load might have kept. */
+  public boolean mayDropRows() {
+    return isOn(Loads.MAY_DROP_ROWS);
+  }
+
   public boolean recordsNothing() {
     return source.files().isEmpty() && !acceptsFilesInDoubt();
   }

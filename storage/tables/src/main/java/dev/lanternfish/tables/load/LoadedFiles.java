@@ -26,9 +26,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the segments of {@link LoadRecord}s. Thread-safe; methods block. */
 public final class LoadedFiles {
@@ -42,19 +45,30 @@ public final class LoadedFiles {
    * A segment's file.
    *
    * @param digested files of earlier segments, with a digest if they could still be read for one
+   * @param parts for each of the files, its {@link FilePart}. Those that 0.5.0 or an earlier
+   *     release loaded have null, or the list is empty.
    */
   private record Stored(
       List<ScanSource.File> files,
       List<Feed> feeds,
       @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
-          List<ScanSource.File> digested) {
+          List<ScanSource.File> digested,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<@Nullable String> parts) {
     /** 0.4.0 wrote only the list. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     @Keep
     static Stored of(List<ScanSource.File> files) {
-      return new Stored(files, List.of(), List.of());
+      return new Stored(files, List.of(), List.of(), List.of());
+    }
+
+    Stream<Entry> entries() {
+      return IntStream.range(0, files.size())
+          .mapToObj(i -> new Entry(files.get(i), parts.isEmpty() ? null : parts.get(i)));
     }
   }
+
+  /** A loaded file, and which {@link FilePart} of it was read, if that is known. */
+  private record Entry(ScanSource.File file, @Nullable String part) {}
 
   /**
    * A segment's files by URI, and its feeds by name.
@@ -62,35 +76,35 @@ public final class LoadedFiles {
    * @param respelled those of the files whose URI is not plain, by the plain one
    */
   private record Content(
-      Map<String, ScanSource.File> files,
-      ListMultimap<String, ScanSource.File> respelled,
+      Map<String, Entry> files,
+      ListMultimap<String, Entry> respelled,
       Map<String, Feed> feeds,
       Map<String, ScanSource.File> digested) {
     /** Of those with one name, the last counts. */
     static Content of(
-        Stream<ScanSource.File> files, Stream<Feed> feeds, Stream<ScanSource.File> digested) {
+        Stream<Entry> files, Stream<Feed> feeds, Stream<ScanSource.File> digested) {
       Map<String, Feed> oldestFirst = new LinkedHashMap<>();
       feeds.forEachOrdered(
           feed -> {
             oldestFirst.remove(feed.name());
             oldestFirst.put(feed.name(), feed);
           });
-      Map<String, ScanSource.File> all = byUri(files);
+      Map<String, Entry> all = byUri(files, entry -> entry.file.uri());
       return new Content(
           all,
           Multimaps.index(
               Maps.filterKeys(all, uri -> !uri.equals(Locations.plain(uri))).values(),
-              file -> Locations.plain(file.uri())),
+              entry -> Locations.plain(entry.file.uri())),
           oldestFirst,
-          byUri(digested));
+          byUri(digested, ScanSource.File::uri));
     }
 
-    Stream<ScanSource.File> spellingsOf(String plain) {
+    Stream<Entry> spellingsOf(String plain) {
       return Stream.concat(Stream.ofNullable(files.get(plain)), respelled.get(plain).stream());
     }
 
-    private static Map<String, ScanSource.File> byUri(Stream<ScanSource.File> files) {
-      return files.collect(toMap(ScanSource.File::uri, file -> file, (_, later) -> later));
+    private static <T> Map<String, T> byUri(Stream<T> files, Function<T, String> uri) {
+      return files.collect(toMap(uri, file -> file, (_, later) -> later));
     }
   }
 
@@ -106,13 +120,22 @@ public final class LoadedFiles {
 
     /** The version that was loaded last, under any spelling of its path. */
     Optional<ScanSource.File> file(ScanSource.File now) {
+      return entry(now).map(Entry::file);
+    }
+
+    /** Empty unless the file is loaded, and the record says which {@link FilePart} was read. */
+    Optional<String> part(ScanSource.File now) {
+      return entry(now).map(Entry::part);
+    }
+
+    private Optional<Entry> entry(ScanSource.File now) {
       String plain = Locations.plain(now.uri());
       return newestFirst.stream()
           .map(
               each ->
                   each.spellingsOf(plain)
-                      .filter(then -> locations.areOneFile(then.uri(), now.uri()))
-                      .max(Comparator.comparingLong(ScanSource.File::version)))
+                      .filter(then -> locations.areOneFile(then.file.uri(), now.uri()))
+                      .max(Comparator.comparingLong(then -> then.file.version())))
           .flatMap(Optional::stream)
           .findFirst();
     }
@@ -146,7 +169,8 @@ public final class LoadedFiles {
       List<ScanSource.File> due = new ArrayList<>();
       long bytes = 0;
       for (Content segment : newestFirst) {
-        for (ScanSource.File file : segment.files.values()) {
+        for (Entry entry : segment.files.values()) {
+          ScanSource.File file = entry.file;
           if (bytes < LATE_DIGEST_BYTES
               && Location.lacksDigest(file)
               && digested(file.uri()).isEmpty()) {
@@ -240,7 +264,7 @@ public final class LoadedFiles {
     Segment own =
         write(
             Content.of(
-                loads.stream().flatMap(load -> load.source().files().stream()),
+                loads.stream().flatMap(LoadedFiles::entriesOf),
                 loads.stream()
                     .flatMap(load -> load.feedAmong(loads).stream())
                     .sorted(Comparator.comparingInt(feed -> feed.columns().size())),
@@ -263,6 +287,11 @@ public final class LoadedFiles {
     return record -> record.merging(parts, merged).adding(own);
   }
 
+  private static Stream<Entry> entriesOf(Load load) {
+    String part = FilePart.in(load.source());
+    return load.source().files().stream().map(file -> new Entry(file, part));
+  }
+
   /** The files in doubt as they are now. There may be more than one statement could read. */
   private Stream<ScanSource.File> accepted(List<Load> loads, Lookup loaded) {
     return loads.stream()
@@ -275,9 +304,10 @@ public final class LoadedFiles {
     byte[] bytes =
         Sealed.write(
             new Stored(
-                List.copyOf(content.files.values()),
+                content.files.values().stream().map(Entry::file).toList(),
                 List.copyOf(content.feeds.values()),
-                List.copyOf(content.digested.values())));
+                List.copyOf(content.digested.values()),
+                content.files.values().stream().<@Nullable String>map(Entry::part).toList()));
     store.put(key, bytes);
     Segment segment = new Segment(key, content.files.size(), bytes.length);
     segments.put(segment, content);
@@ -290,7 +320,7 @@ public final class LoadedFiles {
       String key = segment.key();
       Stored stored =
           Sealed.read(store.require(key, () -> store.get(key)), Stored.class, store.uri(key));
-      content = Content.of(stored.files.stream(), stored.feeds.stream(), stored.digested.stream());
+      content = Content.of(stored.entries(), stored.feeds.stream(), stored.digested.stream());
       segments.put(segment, content);
     }
     return content;

@@ -19,6 +19,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /** Chooses the files of calls with {@code only_new}. Thread-safe; methods block. */
 public final class Loads {
   public static final String ON_CHANGE = "on_change";
+  public static final String MAY_DROP_ROWS = "may_drop_rows";
 
   private static final int REMEMBERED_FILES = 100_000;
 
@@ -59,6 +60,8 @@ public final class Loads {
    */
   public Load choose(Call call, LoadRecord record, List<String> filled) {
     OnChange onChange = onChange(call.options);
+    // A bad value fails the statement even while there is no file.
+    var _ = call.options.flag(MAY_DROP_ROWS, false);
     LoadedFiles.Lookup loaded = segments.in(record);
     var anyInDoubt = new AtomicBoolean();
     List<ScanSource.File> files =
@@ -66,6 +69,7 @@ public final class Loads {
             .resolve(call.path)
             .expandOnly(
                 (at, now) -> {
+                  requireSamePart(call, loaded, now);
                   if (loaded.isInDoubt(at, now)) {
                     requireSkipped(now, onChange);
                     anyInDoubt.set(true);
@@ -77,6 +81,25 @@ public final class Loads {
                 });
     Load load = describe(call, files, loaded, filled);
     return anyInDoubt.get() ? load.acceptingFilesInDoubt() : load;
+  }
+
+  /** A file is recorded as a whole, so another array or sheet of it would never load. */
+  private static void requireSamePart(Call call, LoadedFiles.Lookup loaded, ScanSource.File file) {
+    String wanted = FilePart.of(call);
+    String read = loaded.part(file).orElse(wanted);
+    boolean wasWhole = read.equals(FilePart.WHOLE);
+    if (!read.equals(wanted) && !(wasWhole && onChange(call.options) == OnChange.SKIP)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "file \"%s\" was loaded into this table with %s, and a table loads each file once, so it cannot take it with %s: load that into another table, or %s"
+              .formatted(
+                  file.uri(),
+                  FilePart.describe(read),
+                  FilePart.describe(wanted),
+                  wasWhole
+                      ? "give on_change => 'skip' to pass over such files"
+                      : "leave the file out of the path"));
+    }
   }
 
   /** Skipping such a file unasked might lose rows, and reloading it might double them. */
@@ -99,6 +122,7 @@ public final class Loads {
     if (files.isEmpty() || loaded.findOvertaken(load).isEmpty()) {
       return load;
     }
+    files.forEach(file -> requireSamePart(call, loaded, file));
     return describe(
         call,
         files.stream().filter(file -> !loaded.hasOvertaken(load, file)).toList(),
@@ -133,7 +157,7 @@ public final class Loads {
             Suppliers.memoize(() -> describer.describe(call, files, Feed.NONE)),
             filled);
     Feed earlier = choice.earlier();
-    ScanSource.Files found = describer.describe(call, files, earlier);
+    ScanSource.Files found = FilePart.noteIn(describer.describe(call, files, earlier), call);
     Map<String, ScanSource.File> replaced = new HashMap<>();
     found.files().forEach(now -> loaded.file(now).ifPresent(then -> replaced.put(now.uri(), then)));
     return Load.of(

@@ -776,7 +776,7 @@ class IcebergCatalogTest {
     Files.writeString(drop.resolve("1.csv"), "id\n1");
     admin.run("CREATE TABLE loaded (id int)");
     String load =
-        "INSERT INTO loaded SELECT id FROM lake.support.joined JOIN read_csv(%s, only_new => true) USING (id)"
+        "INSERT INTO loaded SELECT id FROM lake.support.joined JOIN read_csv(%s, only_new => true, may_drop_rows => true) USING (id)"
             .formatted(Sql.literal(drop));
     try (var connection = cluster.nodes().connect(0);
         var statement = connection.prepareStatement(load)) {

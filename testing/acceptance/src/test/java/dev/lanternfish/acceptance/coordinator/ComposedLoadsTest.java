@@ -1,12 +1,12 @@
 package dev.lanternfish.acceptance.coordinator;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -20,7 +20,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Generated loads that keep folders out for a while, by any operator and among any others.
- * Repeated, they must in the end hold each row exactly once.
+ * Repeated, they must in the end hold each row exactly once, or be refused with nothing recorded.
  *
  * <p>Each form gives the columns id, v and day from the relation @. The limit ? rises from load to
  * load. In a form with two readings, @ is a WITH query as often as it is written twice.
@@ -126,12 +126,18 @@ class ComposedLoadsTest {
         rows.add(List.of(String.valueOf(10 * day + row)));
       }
     }
-    String statement =
-        statement(seed, "read_csv(%s, only_new => true)".formatted(Sql.literal(drop)));
+    String call =
+        "read_csv(%s, only_new => true, may_drop_rows => true)".formatted(Sql.literal(drop));
+    String statement = statement(seed, call);
     for (int limit : List.of(1, 2, 3, 9, 9, 9, 9)) {
-      assertThatCode(() -> sql.run(statement.replace("?", String.valueOf(limit))))
-          .as(statement)
-          .doesNotThrowAnyException();
+      try {
+        sql.run(statement.replace("?", String.valueOf(limit)));
+      } catch (SQLException refusal) {
+        assertThat(refusal.getSQLState()).as(statement + refusal).isEqualTo("0A000");
+        assertThat(limit).as(statement).isOne();
+        sql.run("INSERT INTO t SELECT id FROM " + call);
+        break;
+      }
       if (limit == 1) {
         assertThat(sql.number("SELECT count(*) FROM t")).as(statement).isLessThan(rows.size());
       }
@@ -159,9 +165,6 @@ class ComposedLoadsTest {
       }
       relation = "(" + form.replace("@", relation) + ")";
     }
-    // An INSERT could as well mean to drop duplicates by this gate, and is refused (Z3506).
-    boolean needsMerge = forms.stream().anyMatch(form -> form.contains("PARTITION BY v"));
-    String write = needsMerge ? WRITES.getLast() : WRITES.get(random.nextInt(WRITES.size()));
-    return with + write.replace("@", relation);
+    return with + WRITES.get(random.nextInt(WRITES.size())).replace("@", relation);
   }
 }

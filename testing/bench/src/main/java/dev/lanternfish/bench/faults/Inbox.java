@@ -75,7 +75,8 @@ final class Inbox {
     String write =
         """
         INSERT INTO loaded SELECT file, part
-        FROM read_csv(%s, only_new => true, filename => true) JOIN announced USING (file)
+        FROM read_csv(%s, only_new => true, filename => true, may_drop_rows => true)
+        JOIN announced USING (file)
         WHERE filename LIKE '%%/%s/%%'\
         """
             .formatted(Sql.literal(root + "/*/*.csv"), folder);
