@@ -1,5 +1,7 @@
 # Which files count as loaded
 
+Superseded by [which files a load takes](which-files-load.md), which replaced this inference and its classes with declared rules.
+
 `only_new` must record a file that gave a row, or its rows double. It must not record one that its path kept out, or they are lost. [The first design](later-loads.md) asked a query over the listing of the files,
 and took every condition that the listing could not judge to pass. So its default was to record, and each tester found more shapes that lost files (Z3346, Z3185, Z3125).
 

@@ -1,7 +1,7 @@
 # Z3506. A file of nothing but rejected duplicates loads in the next run
 Status: fixed
 Found by: an independent tester (a model), on the fix of Z3185
-Test: `FilteredLoadsTest.aLaterFileOfOnlyDuplicatesCountsAsLoaded`, `FilteredLoadsTest.aLaterFileOfOtherVersionsIsNeitherLostNorLoadedUnasked`, `FilteredLoadsTest.aPreferredKindOfFileSupersedesTheOther`
+Test: `FilteredLoadsTest.newFilesAreReadOnce`
 
 A load kept each id's first file by `min(filename)` or `rank() = 1`, or its preferred one by `rank()` over `stage = 'final' DESC`. A file whose rows all lost stayed new, and the next run loaded it. 0.4.0 recorded it.
 
@@ -11,3 +11,5 @@ A statement that reads its target, as any `MERGE` does, judges late copies itsel
 **Cost.** One more read of the files. And two `INSERT`s can now be refused: one that keeps the first of differing versions in this form, which 0.4.0 ran, and a backlog for each value of a column within the files, which no release ran.
 
 `ComposedLoadsTest` has that backlog among its gates, and required it to load. No rule gives both that and this fix. It now always runs that gate in a `MERGE`, and `FilteredLoadsTest.anInsertOfEachKeysOldestFolderFailsAndLosesNoFile` has the `INSERT`.
+
+This fix has since given way to [the declared rules](../which-files-load.md), which refuse such a statement and give its rewrite.

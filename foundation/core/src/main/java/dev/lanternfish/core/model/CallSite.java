@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param attachments whether its first argument is a {@link
  *     dev.lanternfish.core.attachment.RowInput}
  * @param required whether a row without an answer fails the statement under any setting, since a
- *     view may withhold something by that answer, or a load drop a row for good
+ *     load would drop it for good
  * @param revisited whether a row may come for its random answer more than once. Its key then holds
  *     only in this statement.
  */

@@ -47,7 +47,7 @@ record ErrorPolicy(Route route, CallCounters counters, boolean givesNull, boolea
                     CompiledQuestion.describe(failure),
                     route.describe(row, question),
                     site.required()
-                        ? "this answer decides which rows a view shows or a load keeps, so it cannot become NULL; a load can give may_drop_rows => true"
+                        ? "a load with only_new would drop the row for good; may_drop_rows => true allows that"
                         : "SET model_error_policy = 'null' gives NULL for such rows"));
     if (failsAtOnce) {
       throw row.failure;

@@ -22,7 +22,9 @@ import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The files that a write takes, and records, of those that its call with {@code only_new} found. */
+/**
+ * The files that a write takes, and records, of those that its call with {@code only_new} found.
+ */
 public final class WriteLoads {
   private final DataStatement statement;
 
@@ -55,7 +57,9 @@ public final class WriteLoads {
     LoadPlan plan = sources.hasOnlyNew() ? plan(statement, write).orElse(null) : null;
     if (plan == null) {
       // A call without new files may still have files in doubt to record.
-      verify(sources.loads().stream().allMatch(load -> load.source().files().isEmpty()), "a load's files are not in its plan");
+      verify(
+          sources.loads().stream().allMatch(load -> load.source().files().isEmpty()),
+          "a load's files are not in its plan");
       return new WriteLoads(statement, null, complete(scope, sources.loads()));
     }
     if (scope.caller().hasFixedClock() && plan.needsFreshClock()) {
@@ -112,8 +116,7 @@ public final class WriteLoads {
             Json.write(
                 new Queries(scope).collectAside(choice).stream().map(List::getFirst).toList());
     Set<String> uris =
-        Set.of(
-            Json.read(scope.caller().once("chosen files" + occasion, choose), String[].class));
+        Set.of(Json.read(scope.caller().once("chosen files" + occasion, choose), String[].class));
     return load.only(file -> uris.contains(file.uri()));
   }
 

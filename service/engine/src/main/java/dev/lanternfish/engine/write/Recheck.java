@@ -269,7 +269,8 @@ public final class Recheck {
    * Null if a source cannot be read as it is now, which leaves the later and stale readings empty.
    * The statement is bound again, since that matches its files and reads a literal such as 'today'.
    */
-  private @Nullable Present present(DataStatement statement, BoundStatement write, WriteLoads loads) {
+  private @Nullable Present present(
+      DataStatement statement, BoundStatement write, WriteLoads loads) {
     Map<String, ScanSource.Table> sources = concurrent.laterSources();
     if (sources == null
         || scans(plan(scope, write.query())).stream()

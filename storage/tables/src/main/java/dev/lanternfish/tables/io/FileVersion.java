@@ -1,7 +1,6 @@
 package dev.lanternfish.tables.io;
 
 import static java.util.Objects.requireNonNull;
-import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.MICROSECONDS;
 
 import com.google.common.hash.Hashing;
@@ -12,11 +11,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.StoreException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.time.Instant;
-import java.time.temporal.ChronoUnit;
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Holds one reader to the version of a file that was found. On a disk, a new link, mode or owner

@@ -53,7 +53,8 @@ record SparkCommits(ObjectStore store) {
    * @param listed has the markers beside the files
    * @param listAgain lists them anew
    */
-  List<Listed> ofBatches(List<Listed> files, List<Listed> listed, Supplier<List<Listed>> listAgain) {
+  List<Listed> ofBatches(
+      List<Listed> files, List<Listed> listed, Supplier<List<Listed>> listAgain) {
     Set<String> markers = markersAmong(listed);
     // A listing may have passed a marker's place before the write began, and its files' after.
     if (files.stream().anyMatch(file -> lacksMarker(file.key(), markers))) {
@@ -131,10 +132,15 @@ record SparkCommits(ObjectStore store) {
         .toList();
   }
 
-  /** The log of a compacted batch repeats all before it. Each starts with a line for its version. */
+  /**
+   * The log of a compacted batch repeats all before it. Each starts with a line for its version.
+   */
   private Set<String> namesIn(List<Listed> log) {
     List<String> batches =
-        log.stream().map(Listed::key).filter(key -> BATCH_LOG.matcher(nameOf(key)).matches()).toList();
+        log.stream()
+            .map(Listed::key)
+            .filter(key -> BATCH_LOG.matcher(nameOf(key)).matches())
+            .toList();
     long first =
         batches.stream()
             .filter(key -> key.endsWith(".compact"))

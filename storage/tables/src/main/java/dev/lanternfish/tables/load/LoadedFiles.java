@@ -81,8 +81,7 @@ public final class LoadedFiles {
       Map<String, Feed> feeds,
       Map<String, ScanSource.File> digested) {
     /** Of those with one name, the last counts. */
-    static Content of(
-        Stream<Entry> files, Stream<Feed> feeds, Stream<ScanSource.File> digested) {
+    static Content of(Stream<Entry> files, Stream<Feed> feeds, Stream<ScanSource.File> digested) {
       Map<String, Feed> oldestFirst = new LinkedHashMap<>();
       feeds.forEachOrdered(
           feed -> {

@@ -347,7 +347,8 @@ class FilteredLoadsTest {
   void aSecondArrayOfALoadedFileIsNotSkipped() throws Exception {
     arrive("a.json", "{\"eu\": [{\"id\": 1}], \"us\": [{\"id\": 2}]}");
     sql.run(loadOf(", records => 'eu'"));
-    for (String other : List.of(", records => 'us'", ", records => 'us', on_change => 'skip'", "")) {
+    for (String other :
+        List.of(", records => 'us'", ", records => 'us', on_change => 'skip'", "")) {
       assertFails(sql, loadOf(other), "55000").hasMessageContainingAll("a.json", "'/eu'");
     }
     assertThat(run(loadOf(", records => '/eu'"))).containsExactly(1);

@@ -561,12 +561,7 @@ class LaterLoadsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "id > 0",
-        "since <= clock_timestamp()",
-        "day < now()"
-      })
+  @ValueSource(strings = {"id > 0", "since <= clock_timestamp()", "day < now()"})
   void aLoadThatTheTimeOfBeginCannotHarmTakesLaterFiles(String test) throws Exception {
     sql.run("CREATE TABLE bound (id bigint, since timestamptz)");
     sql.run("BEGIN; SELECT FROM bound");

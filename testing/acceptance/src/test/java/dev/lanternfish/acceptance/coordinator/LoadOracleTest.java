@@ -140,7 +140,8 @@ class LoadOracleTest {
                       + INSERT),
               Form.all(Needs.THE_OPTION, MERGE + "MATCHED THEN UPDATE SET v = s.v"),
               Form.all(
-                  Needs.THE_OPTION_AND_A_FRESH_CLOCK, MERGE + "NOT MATCHED AND due < now()" + INSERT),
+                  Needs.THE_OPTION_AND_A_FRESH_CLOCK,
+                  MERGE + "NOT MATCHED AND due < now()" + INSERT),
               Form.all(
                   Needs.A_REWRITE,
                   MERGE + "MATCHED THEN DELETE WHEN NOT MATCHED AND s.day < now()" + INSERT))
