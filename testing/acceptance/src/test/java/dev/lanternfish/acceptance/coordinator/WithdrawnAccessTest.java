@@ -138,7 +138,7 @@ class WithdrawnAccessTest {
     try (Sql bo = login("bo")) {
       bo.run("SUBMIT JOB noting AS CREATE TABLE noted AS TABLE notice");
       assertThatThrownBy(() -> bo.run("WAIT FOR JOB noting"))
-          .hasMessageContaining("does not exist");
+          .hasFieldOrPropertyWithValue("SQLState", "58P01");
       admin.run("DROP VIEW notice");
       Files.writeString(cluster.dir().resolve("notice"), "written after the drop");
 
@@ -162,7 +162,8 @@ class WithdrawnAccessTest {
     admin.run(views + ";" + grant);
     try (Sql bo = login("bo")) {
       bo.run("SUBMIT JOB memo AS CREATE TABLE memo AS TABLE " + read);
-      assertThatThrownBy(() -> bo.run("WAIT FOR JOB memo")).hasMessageContaining("does not exist");
+      assertThatThrownBy(() -> bo.run("WAIT FOR JOB memo"))
+          .hasFieldOrPropertyWithValue("SQLState", "58P01");
       Files.writeString(cluster.dir().resolve(read), "later");
       ThrowingCallable resume =
           () -> {

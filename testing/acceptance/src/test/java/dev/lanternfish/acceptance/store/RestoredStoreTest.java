@@ -50,6 +50,7 @@ class RestoredStoreTest {
     original = clusterOn("original").withModels(1000);
     try (Sql before = original.connect()) {
       before.run("CREATE USER boss SUPERUSER PASSWORD 'p'; SET model_hedging = off");
+      before.run("ALTER MODEL small SET (share_answers = 'all')");
       before.run("CREATE USER last PASSWORD 'p'");
       before.run("CREATE MODEL voter WITH (gateway = 'main', temperature = 1)");
       before.run("CREATE TABLE tickets AS SELECT generate_series(1, %d) AS id".formatted(ROWS));
