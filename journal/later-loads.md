@@ -6,6 +6,8 @@ samples of 1 to 6 rows, and compares the table with one read. Of its first 59 ca
 
 ## The earlier files come first
 
+[Columns by name](columns-by-name.md) supersedes this section.
+
 The feed is given to the reader as the statement's first file. Its columns are part of the scan, so a key beyond the sample is read, and each file's header is compared with its last one.
 We did not compare with all the columns that it has ever had: one dropped last year and one added today would look like a rename. A feed of 0.4.0 has no header, so its first load is compared
 with all. That can ask for `union_by_name` once where none was needed. Not comparing would have let one rename through.

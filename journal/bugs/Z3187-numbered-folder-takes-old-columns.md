@@ -1,7 +1,7 @@
 # Z3187. On an upgraded table, a new numbered folder takes other folders' columns
 Status: fixed
 Found by: a developer (a model), reviewing the fix of Z2202
-Test: `LoadRecordTest.aNewNumberedFolderTakesNoColumnsFromAnEarlierReleasesRecord`
+Test: `FileColumnsTest.eachValueLandsUnderItsOwnNameOrTheLoadFails`
 
 Since [Z2202](Z2202-patterns-forget-or-share-columns.md), a pattern without a feed fell back on the one that 0.4.0 named with its digits folded, even for a folder that was never loaded.
 
@@ -9,4 +9,4 @@ It now does so only if the record has files of that pattern, or of several numbe
 
 The first test wanted a folder that only lacks a column to start afresh. That is [Z3341](Z3341-numbered-folders-swap-columns.md) again, so it now has a renamed column, and the old case is a test of the opposite. No tester has tried the fix.
 
-Still open: [Z3501](Z3501-numbered-folder-is-misjudged.md).
+In 0.6.0, [columns by name](../columns-by-name.md) replaced this mechanism and its test.

@@ -1,7 +1,7 @@
 # Z3341. Numbered folders swap their columns
 Status: fixed
 Found by: an independent tester (a model), on the fixes of loads
-Test: `LaterLoadsTest.numberedFoldersWithTheSameKeysKeepTheirOrder`
+Test: `FileColumnsTest.eachValueLandsUnderItsOwnNameOrTheLoadFails`
 
 The fix of Z2202 folded only some spellings of dates, so `batch_0018` or `01-Jan-2026` started afresh, in its own order of keys.
 
@@ -11,3 +11,5 @@ It starts afresh if it shares none, or if it both adds and lacks columns while t
 **Cost.** Such a pattern's first load samples its files twice, and looks through the names of all the table's feeds.
 
 No tester has tried this fix.
+
+In 0.6.0, [columns by name](../columns-by-name.md) replaced this mechanism and its test.

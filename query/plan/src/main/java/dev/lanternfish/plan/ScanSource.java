@@ -87,13 +87,17 @@ public sealed interface ScanSource {
       NO_VALUES("no values in "),
       /** The files' paths give it. */
       IN_PATH("path gives "),
-      /** Only the files of earlier loads have shown it. */
+      /** No file has shown it, so far as they were looked at. */
       NOT_SEEN("not seen "),
-      /** A load has no earlier CSV header by which to tell whether its name has changed. */
-      MAY_BE_RENAMED("may be renamed "),
-      /** The statement reads such a column, in this scan or another. */
-      READ("statement reads "),
-      /** A load has it as text, though it may hold dates or numbers. */
+      /** They were all looked at, and none has it. */
+      ABSENT("absent "),
+      /** It is new to the table. In a first load, that is so unless every sampled row has it. */
+      NEW("new "),
+      /** Only releases before 0.6.0 have seen it, so it may have been renamed under them. */
+      UNCONFIRMED("unconfirmed "),
+      /** Those releases gave it positions in {@code SELECT *}, which the note's value lists. */
+      FORMER_PLACES("former places of "),
+      /** It is text, though it may hold dates or numbers. */
       UNSURE_TEXT("unsure text "),
       /** The statement casts such a column to a date or a time. */
       CAST_TO_DATE("cast to date "),
@@ -128,6 +132,13 @@ public sealed interface ScanSource {
 
     public Files withFiles(List<File> changed) {
       return new Files(name, columns, format, changed, options);
+    }
+
+    /** Without this note on these columns. */
+    public Files without(Note note, List<Column> some) {
+      Map<String, String> changed = new TreeMap<>(options);
+      some.forEach(column -> changed.remove(note.key(column)));
+      return new Files(name, columns, format, files, changed);
     }
 
     public Files withOption(String option, String value) {

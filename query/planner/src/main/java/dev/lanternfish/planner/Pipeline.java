@@ -35,7 +35,6 @@ import dev.lanternfish.planner.lists.CollectedLists;
 import dev.lanternfish.planner.lists.SortQuestionLists;
 import dev.lanternfish.planner.lists.SortWindowTexts;
 import dev.lanternfish.planner.load.MarkCastColumns;
-import dev.lanternfish.planner.load.MarkReadColumns;
 import dev.lanternfish.planner.matching.ModelJoin;
 import dev.lanternfish.planner.matching.OrderByLikeness;
 import dev.lanternfish.planner.matching.RecallPlacement;
@@ -248,7 +247,6 @@ record Pipeline(
             "EmbedSearchTextOnce",
             rel -> context.workload().job() ? rel : EmbedSearchTextOnce.apply(rel, estimator)),
         PRUNE,
-        whole("MarkReadColumns", MarkReadColumns::apply),
         whole("LiftCalls", LiftCalls::apply));
   }
 

@@ -103,9 +103,6 @@ public interface BinderCatalog {
     throw SqlException.unsupported("only_new");
   }
 
-  /** Fails if such a call has found only files of another kind than its table loaded before. */
-  default void requireRelatedFiles() {}
-
   /**
    * A function that depends on the session or the catalog, such as {@code version} or {@code
    * format_type}. It takes precedence over a built-in of the same name. The keywords CURRENT_USER,

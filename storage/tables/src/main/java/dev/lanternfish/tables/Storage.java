@@ -16,9 +16,9 @@ import dev.lanternfish.tables.commit.CommitAttempt;
 import dev.lanternfish.tables.commit.FileExport;
 import dev.lanternfish.tables.commit.OutsideWrite;
 import dev.lanternfish.tables.derived.IndexFiles;
-import dev.lanternfish.tables.files.Feed;
 import dev.lanternfish.tables.files.FileListing;
 import dev.lanternfish.tables.files.Interpretation;
+import dev.lanternfish.tables.files.KnownColumns;
 import dev.lanternfish.tables.files.ParquetScanner;
 import dev.lanternfish.tables.files.TextScanner;
 import dev.lanternfish.tables.iceberg.ExternalTables;
@@ -116,7 +116,7 @@ public final class Storage implements Scanner, AutoCloseable {
     textScanner = new TextScanner(locations);
     indexFiles = new IndexFiles(this.store);
     loadedFiles = new LoadedFiles(this.store, locations);
-    loads = new Loads(locations, loadedFiles, textScanner, this::describe);
+    loads = new Loads(locations, loadedFiles, this::describe);
     externalColumns = new ExternalColumns(path -> newestIceberg(path).columns(), EXTERNAL_PATIENCE);
   }
 
@@ -236,7 +236,10 @@ public final class Storage implements Scanner, AutoCloseable {
     return switch (format) {
       case "csv", "json", "parquet" ->
           describe(
-              new Loads.Call(format, path, given), locations.resolve(path).expand(), kept.asFeed());
+              new Loads.Call(format, path, given),
+              locations.resolve(path).expand(),
+              kept,
+              KnownColumns.NONE);
       case "iceberg" -> {
         given.allowing(ExternalTables.VERSION, Loss.OPTION);
         yield ExternalTables.open(
@@ -264,13 +267,21 @@ public final class Storage implements Scanner, AutoCloseable {
     return loads;
   }
 
-  private ScanSource.Files describe(Loads.Call call, List<ScanSource.File> files, Feed earlier) {
+  private ScanSource.Files describe(
+      Loads.Call call, List<ScanSource.File> files, KnownColumns known) {
+    return describe(call, files, known.interpretation(), known);
+  }
+
+  private ScanSource.Files describe(
+      Loads.Call call, List<ScanSource.File> files, Interpretation kept, KnownColumns known) {
     return switch (call.format()) {
       case "csv" ->
-          textScanner.describe(ScanSource.Format.CSV, call.path(), files, call.options(), earlier);
+          textScanner.describe(
+              ScanSource.Format.CSV, call.path(), files, call.options(), kept, known);
       case "json" ->
-          textScanner.describe(ScanSource.Format.JSON, call.path(), files, call.options(), earlier);
-      case "parquet" -> parquetScanner.describe(call.path(), files, call.options(), earlier);
+          textScanner.describe(
+              ScanSource.Format.JSON, call.path(), files, call.options(), kept, known);
+      case "parquet" -> parquetScanner.describe(call.path(), files, call.options(), kept, known);
       default -> throw SqlException.unsupported("only_new for read_" + call.format());
     };
   }

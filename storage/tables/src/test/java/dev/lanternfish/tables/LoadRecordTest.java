@@ -9,10 +9,8 @@ import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.plan.ScanSource.Files.Note;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
@@ -22,6 +20,7 @@ import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.backup.Backup;
 import dev.lanternfish.tables.backup.BackupLayout;
 import dev.lanternfish.tables.backup.Restore;
+import dev.lanternfish.tables.load.FormerFeed;
 import dev.lanternfish.tables.load.Load;
 import dev.lanternfish.tables.load.LoadRecord;
 import dev.lanternfish.tables.load.Loads;
@@ -33,6 +32,7 @@ import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -73,9 +73,7 @@ class LoadRecordTest {
   private Load choose(Warehouse on, String format, String onChange, LoadRecord record) {
     var options =
         new TextOptions(Map.of("only_new", "true", "on_change", onChange), ZoneOffset.UTC);
-    return on.storage
-        .loads()
-        .choose(new Loads.Call(format, drop.toString(), options), record, List.of());
+    return on.storage.loads().choose(new Loads.Call(format, drop.toString(), options), record);
   }
 
   private void stage(Warehouse on, Transaction transaction, String onChange) {
@@ -232,7 +230,7 @@ class LoadRecordTest {
 
   private LoadRecord recordOfAnEarlierRelease(List<Column> columns) {
     byte[] files = Sealed.write(choose(node, "csv", "fail", LoadRecord.EMPTY).source().files());
-    store.put("segment", files);
+    store.replace("segment", files);
     String name = "csv file://" + drop.toString().replaceAll("\\d{2,}", "#");
     Map<String, ?> stored =
         Map.of(
@@ -243,7 +241,6 @@ class LoadRecordTest {
 
   @Test
   void aRecordOfAnEarlierReleaseKeepsItsFilesAndColumns() throws IOException {
-    drop = Files.createDirectory(drop.resolve("shop_11"));
     arrive(1);
     List<Column> columns = List.of(BODY, ID);
     LoadRecord record = recordOfAnEarlierRelease(columns);
@@ -252,12 +249,12 @@ class LoadRecordTest {
     Load next = choose(node, "csv", "fail", record);
 
     assertThat(next.source().files()).hasSize(1);
-    assertThat(next.columns()).isEqualTo(columns);
+    assertThat(next.columns()).containsExactlyInAnyOrderElementsOf(columns);
   }
 
   /** Reads some columns of the first file since an earlier release's loads, which had these. */
-  private List<List<Object>> readAfterUpgrade(String earlier, String header, String read)
-      throws IOException {
+  private List<List<Object>> readAfterUpgrade(
+      String earlier, String header, String read, String optional) throws IOException {
     arrive(1);
     LoadRecord record =
         recordOfAnEarlierRelease(
@@ -267,74 +264,116 @@ class LoadRecordTest {
     Files.writeString(
         drop.resolve("2.csv"),
         header.replace(' ', ',') + "\n" + header.replaceAll("\\w+", "2").replace(' ', ','));
-    ScanSource.Files source = choose(node, "csv", "fail", record).source();
-    for (String name : read.split(" ")) {
-      Column column = new Column(name, SqlType.BIGINT);
-      assertThat(source.has(Note.MAY_BE_RENAMED, column)).isTrue();
-      source = source.withOption(Note.READ.key(column), "");
-    }
-    // The statement's other scans read the rest.
-    return node.read(new Scan(source, List.of(0), null));
+    var options =
+        new TextOptions(Map.of("only_new", "true", "optional_columns", optional), ZoneOffset.UTC);
+    ScanSource.Files source =
+        node.storage
+            .loads()
+            .choose(new Loads.Call("csv", drop.toString(), options), record)
+            .source();
+    List<Integer> positions =
+        Arrays.stream(read.split(" "))
+            .map(name -> source.columns().indexOf(new Column(name, SqlType.BIGINT)))
+            .toList();
+    return node.read(new Scan(source, positions, null));
   }
 
   @ParameterizedTest
   @CsvSource({
-    "id old new, id new",
-    "id old a new, id new a",
-    "old id new a, new id a",
-    "id gone old new, id new",
-    "id gone old a new, id new a",
-    "id a old new, id new a"
+    "id old new, id new, old",
+    "id old a new, id new a, old",
+    "old id new a, new id a, old",
+    "id gone old new, id new, old",
+    "id gone old a new, id new a, old",
+    "id a old new, id new a, old",
+    "id gone old a new, id new a, id old a",
+    "id gone old a b new, id new a b, id old a b",
+    "id a old b new, id b new, b old",
+    "id old new a, id new a, old",
+    "id new old, id new, old",
+    "id old new, id new, old new",
+    "id old, id, old"
   })
-  void aColumnThatWasRenamedBeforeTheUpgradeIsNotReadAsNull(String earlier, String header) {
+  void aColumnThatNoFileHasHadSinceTheUpgradeIsNullOnlyIfItIsOptional(
+      String earlier, String header, String read) throws IOException {
     assertFails(
-        () -> readAfterUpgrade(earlier, header, "old"),
+        () -> readAfterUpgrade(earlier, header, read, ""),
         SqlState.BAD_COPY_FILE_FORMAT,
-        "\"old\"",
-        "\"new\"",
-        "union_by_name");
-  }
-
-  @ParameterizedTest
-  @CsvSource({"id gone old a new, id new a", "id gone old a b new, id new a b"})
-  void norIsOneThatIsReadWithAllTheOthers(String earlier, String header) {
-    assertFails(
-        () -> readAfterUpgrade(earlier, header, header.replace("new", "old")),
-        SqlState.BAD_COPY_FILE_FORMAT,
-        "\"new\"");
-  }
-
-  @Test
-  void oneOfTwoRenamedColumnsIsFoundThoughTheOtherIsRead() {
-    assertFails(
-        () -> readAfterUpgrade("id a old b new", "id b new", "b old"),
-        SqlState.BAD_COPY_FILE_FORMAT,
-        "\"new\"");
-  }
-
-  @Test
-  @KnownBug("Z4242")
-  void norIsALastColumnThatOthersHaveFollowedSince() {
-    aColumnThatWasRenamedBeforeTheUpgradeIsNotReadAsNull("id old new a", "id new a");
+        "optional_columns => 'old'");
+    Files.delete(drop.resolve("2.csv"));
+    assertThat(readAfterUpgrade(earlier, header, read, "old").getFirst()).containsNull();
   }
 
   @ParameterizedTest
   @CsvSource({
     "id old new, id new, new",
-    "id old new, id new, old new",
-    "id old, id, old",
-    "id old a b, id a b, old",
     "id a b, b id a, a",
-    "id old b new c, id new c, old new",
-    "id old a b c, id a c b, old",
-    "id a b x y, id x y, a x",
-    "id a b x y, id x y, b y",
     "id a a_2 a_3 b, id a b, a a_2",
     "id a, id a b, a"
   })
-  void aColumnThatWasDroppedOrIsNotReadStopsNoLoad(String earlier, String header, String read)
+  void aColumnThatIsNotReadStopsNoLoad(String earlier, String header, String read)
       throws IOException {
-    assertThat(readAfterUpgrade(earlier, header, read)).hasSize(1);
+    assertThat(readAfterUpgrade(earlier, header, read, "")).hasSize(1);
+  }
+
+  @Test
+  void aLongNameThatAnEarlierReleaseKeptCutIsNotNew() throws IOException {
+    String cut = "q".repeat(63);
+    assertThat(readAfterUpgrade("id " + cut, "id " + cut + "uestion", cut, ""))
+        .containsExactly(List.of(2L));
+  }
+
+  @Test
+  void theFeedsOfAnEarlierReleaseFoldIntoOneSetOfTypes() throws IOException {
+    var record =
+        new LoadRecord(
+            List.of(),
+            List.of(
+                feed(
+                    "csv a", null, new Column("n", SqlType.NUMERIC), new Column("s", SqlType.TEXT)),
+                feed(
+                    "json b", null, new Column("s", SqlType.DATE), new Column("n", SqlType.BIGINT)),
+                feed("json c", null, new Column("team", SqlType.JSONB))));
+    Files.writeString(drop.resolve("new"), "{\"n\": 1, \"s\": \"2 Jan 2026\", \"team\": \"5017\"}");
+
+    ScanSource.Files source = choose(node, "json", "fail", record).source();
+
+    assertThat(source.columns().getFirst().type()).isEqualTo(SqlType.NUMERIC);
+    assertThat(node.read(source).getFirst()).endsWith("2 Jan 2026", "5017");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"Data", "/Data/rows"})
+  void anArrayThatAnEarlierReleaseRememberedMustBeNamed(String array) throws IOException {
+    var record = new LoadRecord(List.of(), List.of(feed("json a", array, ID)));
+    Files.writeString(drop.resolve("new"), "{\"id\": 0, \"Data\": [{\"id\": 1}]}");
+
+    assertFails(
+        () -> choose(node, "json", "fail", record),
+        SqlState.BAD_COPY_FILE_FORMAT,
+        "option records");
+  }
+
+  private static FormerFeed feed(String name, String records, Column... columns) {
+    return new FormerFeed(name, List.of(columns), null, records, Map.of());
+  }
+
+  @Test
+  void aLoadConflictsWithOneThatHasGivenItsColumnAnotherType() throws IOException {
+    Path all = drop;
+    List<Load> loads = new ArrayList<>();
+    for (String value : List.of("words", "1", "more words")) {
+      drop = Files.createDirectory(all.resolve(value));
+      Files.writeString(drop.resolve("a.csv"), "v\n" + value);
+      loads.add(choose(node, "csv", "fail", LoadRecord.EMPTY));
+    }
+    node.commit(work -> work.recordLoads(T, List.of(loads.get(0))));
+
+    assertFails(
+        () -> node.commit(work -> work.recordLoads(T, List.of(loads.get(1)))),
+        SqlState.SERIALIZATION_FAILURE,
+        "another writer");
+    node.commit(work -> work.recordLoads(T, List.of(loads.get(2))));
   }
 
   @Test
@@ -396,25 +435,5 @@ class LoadRecordTest {
     assertThat(load("fail")).isEmpty();
     moveTag(Files.writeString(file, "id\n2"), written);
     assertThat(load("reload")).containsExactly(2L);
-  }
-
-  @Test
-  void aNewNumberedFolderTakesNoColumnsFromAnEarlierReleasesRecord() throws IOException {
-    drop = Files.createDirectory(drop.resolve("shop_11"));
-    arrive(1);
-    LoadRecord record = recordOfAnEarlierRelease(List.of(ID, new Column("message", SqlType.TEXT)));
-    drop = Files.createDirectory(drop.resolveSibling("shop_33"));
-    Files.writeString(drop.resolve("2.csv"), "id,body\n2,a");
-    assertThat(choose(node, "csv", "fail", record).columns()).containsExactly(ID, BODY);
-  }
-
-  @Test
-  void aNewNumberedFolderThatOnlyLacksAColumnOfThatRecordKeepsItsPlace() throws IOException {
-    drop = Files.createDirectory(drop.resolve("batch_11"));
-    arrive(1);
-    LoadRecord record = recordOfAnEarlierRelease(List.of(BODY, ID));
-    drop = Files.createDirectory(drop.resolveSibling("batch_12"));
-    arrive(2);
-    assertThat(choose(node, "csv", "fail", record).columns()).containsExactly(BODY, ID);
   }
 }

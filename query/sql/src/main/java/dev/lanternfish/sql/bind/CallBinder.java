@@ -135,7 +135,12 @@ final class CallBinder {
     if (name.equals("coalesce") && !written.isEmpty()) {
       return generators()
           .forbidIn(
-              "COALESCE", () -> Terms.coalesce(typing.unify("COALESCE", scope.bindAll(written))));
+              "COALESCE",
+              () ->
+                  Terms.coalesce(
+                      typing.unify("COALESCE", scope.bindAll(written)).stream()
+                          .map(typing::emptyAsNull)
+                          .toList()));
     }
     if (name.equals("merge_action") && written.isEmpty()) {
       if (!scope.isColumn(Returning.ACTION)) {

@@ -25,6 +25,7 @@ final class CommonTable {
   private final int height;
   private final Runnable noteCalls;
   private @Nullable SharedQuery query;
+  private List<Field> fields = List.of();
 
   CommonTable(Findings findings, Supplier<Output> bind) {
     this.findings = findings;
@@ -68,7 +69,8 @@ final class CommonTable {
             () -> QueryBinder.typed(item.query(), inside).renamed(item.name(), item.columnNames()));
   }
 
-  private static SharedQuery share(Output rows) {
+  private SharedQuery share(Output rows) {
+    fields = rows.fields();
     return new SharedQuery(
         rows.rel(), rows.values().stream().map(Variable.class::cast).toList(), List.of());
   }
@@ -83,6 +85,7 @@ final class CommonTable {
     noteCalls.run();
     List<Variable> columns = requireNonNull(query).columns();
     List<Variable> variables = columns.stream().map(Variable::fresh).toList();
-    return Output.of(new Rel.Shared(query, variables, columns, List.of()), variables);
+    return Output.of(new Rel.Shared(query, variables, columns, List.of()), variables)
+        .placedAs(fields);
   }
 }

@@ -167,7 +167,8 @@ final class ExpressionBinder {
   }
 
   private Term subscript(Expression.Subscript subscript) {
-    Term base = bind(subscript.array());
+    Term written = bind(subscript.array());
+    Term base = Typing.hasNoValues(written) ? typing.argument(written, SqlType.JSONB) : written;
     return base.type().kind() == Kind.JSONB
         ? typing.call(
             "#>",

@@ -1,5 +1,7 @@
 package dev.lanternfish.sql.bind;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.plan.ScanSource;
@@ -18,10 +20,12 @@ import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** What is learned and counted across one statement while it is bound. */
 final class Findings {
   private NewFiles newFiles = NewFiles.NOWHERE;
+  private ScanSource.@Nullable Files load;
   private final Map<QualifiedName, List<Field>> relations = new LinkedHashMap<>();
   private final Set<Term> columnsRead = Sets.newIdentityHashSet();
   private final Set<Term> wholeRows = Sets.newIdentityHashSet();
@@ -177,6 +181,15 @@ final class Findings {
 
   Set<Term> columnsRead() {
     return columnsRead;
+  }
+
+  void noteLoad(ScanSource.Files source) {
+    load = source;
+  }
+
+  /** The source of the call with {@code only_new}, which must have been bound. */
+  ScanSource.Files load() {
+    return requireNonNull(load);
   }
 
   NewFiles newFiles() {

@@ -185,7 +185,17 @@ final class FunctionTableBinder {
     } else if (!scope.environment().catalog().areFilesOpenToUser()) {
       scope.findings().noteHiddenSource();
     }
-    return rows;
+    // A view keeps the columns that its files first had.
+    if (!(table.source() instanceof ScanSource.Files files) || scope.environment().stored()) {
+      return rows;
+    }
+    if (!isOn(files.options().getOrDefault(ONLY_NEW, "false"))
+        || !scope.findings().newFiles().hasTarget()
+        || FileStars.isNumbered(files, isOn(files.options().getOrDefault("header", "true")))) {
+      return FileStars.placed(rows, Field.Place.BY_FILES);
+    }
+    scope.findings().noteLoad(files);
+    return FileStars.placed(rows, Field.Place.BY_NEW_FILES);
   }
 
   boolean findsNoFile(Call call) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.bind;
 
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
@@ -31,10 +32,18 @@ final class InsertBinder {
         bare && source.body() instanceof QueryBody.ValuesList values
             ? values(target, insert.columns(), values, scope)
             : QueryBinder.bind(source, scope);
+    List<String> filled = insert.columns();
+    List<String> fillable = Lists.transform(target.fillable(filled), ColumnDefinition::name);
+    if (FileStars.fillsByName(source, input)) {
+      input = FileStars.byName(input, fillable, target, scope.findings().load());
+      filled = input.names();
+    } else {
+      FileStars.requirePlaces(input.fields(), fillable, "this INSERT");
+    }
     BoundStatement.Append append =
         append(
             target,
-            insert.columns(),
+            filled,
             input.over(
                 scope.findings().volatileReads().guardRows(input.rel(), input.query(), target)));
     if (insert.returning().isEmpty()) {

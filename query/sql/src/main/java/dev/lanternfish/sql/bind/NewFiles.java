@@ -9,7 +9,6 @@ import dev.lanternfish.expr.value.TimeWords;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.parse.StatementParser;
-import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.syntax.Change;
 import dev.lanternfish.sql.syntax.Expression.Call;
@@ -17,7 +16,6 @@ import dev.lanternfish.sql.syntax.FromItem;
 import dev.lanternfish.sql.syntax.QueryBody;
 import dev.lanternfish.sql.syntax.QueryExpression;
 import dev.lanternfish.sql.syntax.With;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -86,25 +84,19 @@ final class NewFiles {
     };
   }
 
-  /**
-   * The table that a call with {@code only_new} loads, or null for a new one. The columns that an
-   * INSERT lists come first.
-   */
+  /** False for a CREATE TABLE AS, which runs only once. */
+  boolean hasTarget() {
+    return change != null;
+  }
+
+  /** The table that a call with {@code only_new} loads, or null for a new one. */
   Relation.@Nullable Table target(Call call, Environment environment) {
     if (!source.calls.contains(call) || source.cut.contains(call)) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "only_new may stand only in the FROM clause that feeds an INSERT, a CREATE TABLE AS or a MERGE without BY SOURCE, and not in a view or under a LIMIT or a sample");
     }
-    if (change == null) {
-      return null;
-    }
-    Relation.Table table = Target.of(change, environment).table();
-    List<String> listed = change instanceof Change.Insert insert ? insert.columns() : List.of();
-    Comparator<ColumnDefinition> asListed =
-        Comparator.comparing(column -> listed.indexOf(column.name()), Integer::compareUnsigned);
-    return new Relation.Table(
-        table.name(), table.columns().stream().sorted(asListed).toList(), table.source());
+    return change == null ? null : Target.of(change, environment).table();
   }
 
   /**
@@ -113,10 +105,6 @@ final class NewFiles {
    */
   Optional<DataStatement> idleInstead(DataStatement statement, SqlException failure, Scope scope) {
     boolean mayBeOfColumns = failure.state().code().matches("(42|22).*");
-    if (failure.state() == SqlState.SYNTAX_ERROR || failure.state() == SqlState.DATATYPE_MISMATCH) {
-      // Files of another kind give a star too many columns, and are the better explanation.
-      scope.environment().catalog().requireRelatedFiles();
-    }
     if (change == null
         || !mayBeOfColumns
         || !source.onlyFromCalls

@@ -43,8 +43,13 @@ record Output(Rel rel, List<Field> fields) {
     return new Output(
         rel,
         IntStream.range(0, fields.size())
-            .mapToObj(i -> new Field(fields.get(i).name(), values.get(i)))
+            .mapToObj(i -> fields.get(i).withValue(values.get(i)))
             .toList());
+  }
+
+  /** With its columns placed as these are. */
+  Output placedAs(List<Field> others) {
+    return new Output(rel, others).withValues(values());
   }
 
   /** With new names for its first columns. */
@@ -55,6 +60,7 @@ record Output(Rel rel, List<Field> fields) {
           "table \"%s\" has %d columns available but %d columns specified"
               .formatted(table, fields.size(), names.size()));
     }
+    FileStars.requirePlaces(fields.subList(0, names.size()), "a list of aliases");
     List<Field> renamed = new ArrayList<>(fields);
     for (int i = 0; i < names.size(); i++) {
       renamed.set(i, new Field(names.get(i), fields.get(i).value()));

@@ -45,7 +45,11 @@ final class PredicateBinder {
     return Terms.and(
         new RowBinder(scope)
             .fields(test.operand()).stream()
-                .map(field -> field instanceof Term.Literal ? typing.typed(field) : field)
+                .map(
+                    field ->
+                        field instanceof Term.Literal
+                            ? typing.typed(field)
+                            : typing.emptyAsNull(field))
                 .map(field -> test.negated() ? Terms.not(Terms.isNull(field)) : Terms.isNull(field))
                 .toList());
   }
@@ -68,6 +72,7 @@ final class PredicateBinder {
 
   /** The row that an outer join did not find is distinct from a row of NULLs. */
   private Term isDistinct(WholeRow left, WholeRow right) {
+    FileStars.requirePlaces(Terms.concat(left.fields(), right.fields()), "a comparison of rows");
     Function<WholeRow, List<SqlType>> types =
         row -> row.values().stream().map(value -> value.type().unbounded()).toList();
     if (!types.apply(left).equals(types.apply(right))) {
@@ -222,6 +227,7 @@ final class PredicateBinder {
   }
 
   private static void checkWidth(List<Term> left, Output output) {
+    FileStars.requirePlaces(output.fields(), "a comparison of rows");
     if (left.size() != output.fields().size()) {
       String amount = left.size() < output.fields().size() ? "many" : "few";
       throw new SqlException(SqlState.SYNTAX_ERROR, "subquery has too " + amount + " columns");

@@ -86,6 +86,8 @@ final class QueryBinder {
     for (QueryBody operand : operation.operands()) {
       Output next = bind(QueryExpression.of(operand), scope);
       if (!branches.isEmpty()) {
+        FileStars.requirePlaces(branches.getFirst().fields(), next.names(), construct);
+        FileStars.requirePlaces(next.fields(), branches.getFirst().names(), construct);
         List<Variable> wider =
             commonColumns(construct, branches.getLast(), branches.getFirst().names(), next);
         if (branches.size() > 1 && !Terms.types(wider).equals(Terms.types(variables))) {
@@ -99,7 +101,8 @@ final class QueryBinder {
       }
       branches.add(next);
     }
-    return combine(operation.kind(), branches, variables, typing);
+    return combine(operation.kind(), branches, variables, typing)
+        .placedAs(branches.getFirst().fields());
   }
 
   static List<Variable> commonColumns(
@@ -112,8 +115,7 @@ final class QueryBinder {
     List<Variable> variables = new ArrayList<>();
     for (int i = 0; i < names.size(); i++) {
       List<Term> pair = List.of(left.fields().get(i).value(), right.fields().get(i).value());
-      variables.add(
-          Variable.from(names.get(i), Casts.commonType(construct, Terms.types(pair)), pair));
+      variables.add(Variable.from(names.get(i), Typing.commonType(construct, pair), pair));
     }
     return variables;
   }

@@ -49,6 +49,7 @@ final class Recursion {
     if (!readsItself) {
       return Optional.empty();
     }
+    FileStars.requirePlaces(Terms.concat(start.fields(), step.fields()), "UNION");
     List<Variable> columns = QueryBinder.commonColumns("UNION", start, start.names(), step);
     if (!Terms.types(columns).equals(Terms.types(start.values()))) {
       throw new SqlException(

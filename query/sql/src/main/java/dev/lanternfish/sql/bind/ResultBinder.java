@@ -27,6 +27,7 @@ final class ResultBinder {
   private final Scope scope;
 
   private final List<String> names;
+  private final List<Field.Place> places;
   private final QueryExpression.Limits limits;
   private final List<SortColumn> orderBy = new ArrayList<>();
   private final List<Integer> distinctOn = new ArrayList<>();
@@ -37,6 +38,7 @@ final class ResultBinder {
     this.scope = scope;
 
     this.names = list.names();
+    this.places = list.places();
     this.limits = query.limits();
     query
         .orderBy()
@@ -108,7 +110,7 @@ final class ResultBinder {
     }
     List<Field> fields =
         IntStream.range(0, names.size())
-            .mapToObj(i -> new Field(names.get(i), values.get(i)))
+            .mapToObj(i -> new Field(names.get(i), values.get(i), places.get(i)))
             .toList();
     return new Output(limit(rel, order, afterSort), fields);
   }

@@ -80,9 +80,14 @@ final class RowBinder {
         .flatMap(
             member ->
                 member instanceof Expression.Star star
-                    ? scope.star(star.qualifier()).stream().map(Field::value)
+                    ? inOrder(scope.star(star.qualifier())).stream()
                     : Stream.of(scope.bind(member)))
         .toList();
+  }
+
+  private static List<Term> inOrder(List<Field> fields) {
+    FileStars.requirePlaces(fields, "a row as a value");
+    return fields.stream().map(Field::value).toList();
   }
 
   private WholeRow row(Expression written) {
@@ -105,7 +110,7 @@ final class RowBinder {
   /** A row as a cast to text spells it. */
   Term text(Expression written) {
     WholeRow row = row(written);
-    return row.ifPresent(typing.call("row_text", row.values().toArray(Term[]::new)));
+    return row.ifPresent(typing.call("row_text", inOrder(row.fields()).toArray(Term[]::new)));
   }
 
   /** A text that is never NULL, and equal for two rows exactly if the rows are not distinct. */

@@ -206,7 +206,7 @@ record Scope(
   }
 
   private List<Field> read(List<Field> fields, Scope owner) {
-    return fields.stream().map(field -> new Field(field.name(), read(field, owner))).toList();
+    return fields.stream().map(field -> field.withValue(read(field, owner))).toList();
   }
 
   private Term read(Field field, Scope owner) {

@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 final class SelectList {
   private final Scope scope;
   private final List<String> names = new ArrayList<>();
+  private final List<Field.Place> places = new ArrayList<>();
   private final List<@Nullable Expression> written = new ArrayList<>();
 
   /** Null until it is known whether GROUP BY claims the column. */
@@ -38,28 +40,35 @@ final class SelectList {
 
   SelectList(Scope scope, List<Field> fields) {
     this.scope = scope;
-    fields.forEach(field -> add(field.name(), null, field.value()));
+    fields.forEach(this::add);
   }
 
   static SelectList of(List<QueryBody.SelectItem> items, Scope scope) {
     SelectList list = new SelectList(scope, List.of());
     for (QueryBody.SelectItem item : items) {
       if (item.value() instanceof Expression.Star star) {
-        scope.star(star.qualifier()).forEach(field -> list.add(field.name(), null, field.value()));
+        scope.star(star.qualifier()).forEach(list::add);
       } else if (item.value() instanceof Expression.FieldOf(Expression row, String name)
           && name.equals("*")) {
-        new RowBinder(scope)
-            .allFields(row)
-            .forEach(field -> list.add(field.name(), null, field.value()));
+        new RowBinder(scope).allFields(row).forEach(list::add);
       } else {
         list.add(
-            item.alias() == null ? ColumnNames.of(item.value()) : item.alias(), item.value(), null);
+            item.alias() == null ? ColumnNames.of(item.value()) : item.alias(),
+            item.value(),
+            null,
+            Field.Place.DECLARED);
       }
     }
     return list;
   }
 
-  private void add(String name, @Nullable Expression expression, @Nullable Term term) {
+  private void add(Field field) {
+    add(field.name(), null, field.value(), field.place());
+  }
+
+  private void add(
+      String name, @Nullable Expression expression, @Nullable Term term, Field.Place place) {
+    places.add(place);
     names.add(name);
     written.add(expression);
     terms.add(term);
@@ -68,6 +77,10 @@ final class SelectList {
 
   List<String> names() {
     return names;
+  }
+
+  List<Field.Place> places() {
+    return places;
   }
 
   List<Term> values() {
@@ -154,6 +167,12 @@ final class SelectList {
           SqlState.INVALID_COLUMN_REFERENCE,
           clause + " position " + position + " is not in select list");
     }
+    FileStars.requirePlaces(
+        IntStream.range(0, position)
+            .filter(i -> written.get(i) == null)
+            .mapToObj(i -> new Field(names.get(i), requireNonNull(terms.get(i)), places.get(i)))
+            .toList(),
+        clause + " " + position);
     return position - 1;
   }
 

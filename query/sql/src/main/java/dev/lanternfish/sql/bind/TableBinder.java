@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** A name in FROM: a WITH query, a view or a table. */
@@ -178,12 +177,7 @@ final class TableBinder {
   }
 
   static Output scan(Relation.Table table) {
-    Set<String> untyped =
-        table.columns().stream()
-            .filter(column -> column.type().equals(SqlType.UNKNOWN))
-            .map(ColumnDefinition::name)
-            .collect(Collectors.toSet());
-    Output all = scan(table.source(), untyped);
+    Output all = scan(table.source());
     // A file's names need not be distinct.
     if (Lists.transform(table.columns(), ColumnDefinition::name)
         .equals(Lists.transform(all.fields(), Field::name))) {
@@ -198,24 +192,19 @@ final class TableBinder {
   }
 
   static Output scan(ScanSource source) {
-    return scan(source, Set.of());
-  }
-
-  private static Output scan(ScanSource source, Set<String> untyped) {
     List<Variable> variables =
-        source.columns().stream()
-            .map(
-                column ->
-                    untyped.contains(column.name()) && column.type().equals(SqlType.TEXT)
-                        ? Variable.ofText(column.name(), Variable.Hint.NO_VALUES)
-                        : variableOf(column, source))
-            .toList();
+        source.columns().stream().map(column -> variableOf(column, source)).toList();
     return Output.of(
         new Rel.Scan(source, variables, IntStream.range(0, variables.size()).boxed().toList()),
         variables);
   }
 
   private static Variable variableOf(Column column, ScanSource source) {
+    if (source instanceof ScanSource.Files files
+        && files.has(ScanSource.Files.Note.NO_VALUES, column)
+        && column.type().equals(SqlType.TEXT)) {
+      return Variable.ofText(column.name(), Variable.Hint.NO_VALUES);
+    }
     return source instanceof ScanSource.Remote remote && remote.enums().containsKey(column.name())
         ? new Variable(column.name(), column.type())
         : Variable.from(column.name(), column.type(), List.of());

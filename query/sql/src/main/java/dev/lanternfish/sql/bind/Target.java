@@ -3,12 +3,10 @@ package dev.lanternfish.sql.bind;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.type.CastContext;
-import dev.lanternfish.expr.type.Casts;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
@@ -53,10 +51,14 @@ record Target(Environment environment, Relation.Table table) {
                         .formatted(name, table.name().name())));
   }
 
+  /** The columns that an INSERT with this column list may fill, in order. */
+  List<ColumnDefinition> fillable(List<String> names) {
+    return names.isEmpty() ? columns() : names.stream().map(this::column).toList();
+  }
+
   /** The columns that an INSERT with this column list and this many values fills. */
   List<ColumnDefinition> inserted(List<String> names, int values) {
-    List<ColumnDefinition> named =
-        names.isEmpty() ? columns() : names.stream().map(this::column).toList();
+    List<ColumnDefinition> named = fillable(names);
     checkDistinct(names);
     if (values > named.size()) {
       throw new SqlException(
@@ -129,6 +131,7 @@ record Target(Environment environment, Relation.Table table) {
       if (clause.value() instanceof Expression.QueryColumn part) {
         if (part.index() == 0) {
           subqueries.add(QueryBinder.typed(part.query(), scope).computed());
+          FileStars.requirePlaces(subqueries.getLast().fields(), "SET");
         }
         if (subqueries.getLast().fields().size() != part.width()) {
           throw new SqlException(
@@ -176,13 +179,7 @@ record Target(Environment environment, Relation.Table table) {
   }
 
   private static Term assign(Environment environment, ColumnDefinition column, Term value) {
-    if (Variable.hintOf(value) == Variable.Hint.NO_VALUES
-        && !Casts.allowed(value.type(), column.type(), CastContext.ASSIGNMENT)) {
-      Typing typing = environment.typing();
-      return typing.cast(
-          typing.call("nullif", value, Terms.text("")), column.type(), CastContext.EXPLICIT);
-    }
-    if (!Casts.allowed(value.type(), column.type(), CastContext.ASSIGNMENT)) {
+    if (!Typing.isAssignable(value, column.type())) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "column \"%s\" is of type %s but expression is of type %s"

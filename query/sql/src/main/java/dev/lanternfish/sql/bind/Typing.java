@@ -10,16 +10,26 @@ import dev.lanternfish.expr.function.Signature;
 import dev.lanternfish.expr.library.Functions;
 import dev.lanternfish.expr.type.CastContext;
 import dev.lanternfish.expr.type.Casts;
+import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import java.util.List;
+import java.util.Set;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Casts, overloads and constants, for terms. The rules themselves are the evaluator's. */
 final class Typing {
+  /**
+   * The types in which a call is tried, in order, if it takes no text for a column without values.
+   */
+  private static final List<SqlType> STAND_INS =
+      List.of(SqlType.UNKNOWN, SqlType.JSONB, SqlType.NUMERIC, SqlType.TIMESTAMPTZ);
+
+  private static final Set<String> ORDERINGS = Set.of("<", "<=", ">", ">=");
+
   private final StatementContext context;
   private final Parameters parameters;
   private final Findings findings;
@@ -39,6 +49,9 @@ final class Typing {
     if (term.type().equals(type)) {
       return term;
     }
+    if (hasNoValues(term) && Category.of(type) != Category.STRING) {
+      return cast(emptyAsNull(term), type, CastContext.EXPLICIT);
+    }
     if (term instanceof Term.Literal literal && Terms.isUntyped(term)) {
       Expr cast = Casts.coerce(new Expr.Constant(term.type(), literal.value()), type, castContext);
       Term.Literal typed = new Term.Literal(type, evaluate(cast));
@@ -50,6 +63,28 @@ final class Typing {
     }
     Expr cast = Casts.coerce(new Expr.ColumnRef(0, term.type()), type, castContext);
     return new Term.Special(((Expr.Special) cast).form(), List.of(term), type);
+  }
+
+  /** Whether this is a file's column that is text only for lack of values, and so fits any use. */
+  static boolean hasNoValues(Term term) {
+    return Variable.hintOf(term) == Variable.Hint.NO_VALUES;
+  }
+
+  /** Such a column's empty strings are NULL, as in any other type, unless it is used as text. */
+  Term emptyAsNull(Term term) {
+    return hasNoValues(term) ? call("nullif", term, Terms.text("")) : term;
+  }
+
+  static boolean isAssignable(Term term, SqlType type) {
+    return hasNoValues(term) || Casts.allowed(term.type(), type, CastContext.ASSIGNMENT);
+  }
+
+  static SqlType commonType(String construct, List<Term> terms) {
+    return Casts.commonType(construct, typesWith(SqlType.UNKNOWN, terms));
+  }
+
+  private static List<SqlType> typesWith(SqlType standIn, List<Term> terms) {
+    return terms.stream().map(term -> hasNoValues(term) ? standIn : term.type()).toList();
   }
 
   /** An implicit cast to a parameter's type, which leaves a length or scale alone. */
@@ -82,7 +117,7 @@ final class Typing {
   }
 
   Term required(Term term, SqlType type, String construct) {
-    if (!Casts.allowed(term.type(), type, CastContext.ASSIGNMENT)) {
+    if (!isAssignable(term, type)) {
       throw new SqlException(
           SqlState.DATATYPE_MISMATCH,
           "argument of %s must be type %s, not type %s"
@@ -93,12 +128,25 @@ final class Typing {
 
   /** The terms, cast to their common type. */
   List<Term> unify(String construct, List<Term> terms) {
-    SqlType type = Casts.commonType(construct, Terms.types(terms));
+    SqlType type = commonType(construct, terms);
     return terms.stream().map(term -> cast(term, type, CastContext.IMPLICIT)).toList();
   }
 
   Signature resolve(String function, List<Term> arguments) {
-    return Functions.resolve(function, Terms.types(arguments));
+    try {
+      return Functions.resolve(function, Terms.types(arguments));
+    } catch (SqlException notForText) {
+      if (arguments.stream().anyMatch(Typing::hasNoValues)) {
+        for (SqlType standIn : STAND_INS) {
+          try {
+            return Functions.resolve(function, typesWith(standIn, arguments));
+          } catch (SqlException other) {
+            notForText.addSuppressed(other);
+          }
+        }
+      }
+      throw notForText;
+    }
   }
 
   /** Whether the term calls a function such as {@code random()}. */
@@ -120,10 +168,11 @@ final class Typing {
 
   Term call(String function, Term... arguments) {
     Signature signature = resolve(function, List.of(arguments));
+    List<Term> given = arguments(List.of(arguments), signature.parameters());
     Term.Call call =
         new Term.Call(
             signature.name(),
-            arguments(List.of(arguments), signature.parameters()),
+            ORDERINGS.contains(function) ? given.stream().map(this::emptyAsNull).toList() : given,
             signature.result());
     return signature.isVolatile() ? findings.draws().ofFunction(call) : call;
   }

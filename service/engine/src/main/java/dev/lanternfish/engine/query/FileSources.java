@@ -21,6 +21,7 @@ import dev.lanternfish.tables.text.TextOptions;
 import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -68,7 +69,14 @@ public final class FileSources {
   /** Until a file has shown its columns, those of the target stand in. */
   Relation.Table newFiles(
       String format, String path, Map<String, String> options, Relation.@Nullable Table target) {
-    ScanSource listed = scope.caller().pinnedFiles().remove(LISTED + name(format, path, options));
+    Map<String, ScanSource> pins = scope.caller().pinnedFiles();
+    String name = name(format, path, options);
+    boolean isOutdated =
+        Optional.ofNullable(pins.get(name))
+            .flatMap(Load::of)
+            .filter(Load::predatesKnownColumns)
+            .isPresent();
+    ScanSource listed = pins.remove(isOutdated ? name : LISTED + name);
     ScanSource source =
         pinned(
             format,
@@ -96,9 +104,7 @@ public final class FileSources {
     if (listed != null) {
       return loads.remainder(Load.of(listed).orElseThrow(), call, recordOf(target)).source();
     }
-    List<String> filled =
-        target == null ? List.of() : target.columns().stream().map(ColumnDefinition::name).toList();
-    return loads.choose(call, recordOf(target), filled).source();
+    return loads.choose(call, recordOf(target)).source();
   }
 
   /**
@@ -165,10 +171,6 @@ public final class FileSources {
 
   private static SqlException noRecordOutside() {
     return SqlException.unsupported("only_new for a table outside the store");
-  }
-
-  void requireRelatedFiles() {
-    loads().forEach(Load::requireRelatedFiles);
   }
 
   boolean hasOnlyNew() {

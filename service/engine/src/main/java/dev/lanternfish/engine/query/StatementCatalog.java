@@ -561,11 +561,6 @@ public final class StatementCatalog implements BinderCatalog {
     return new FileSources(scope).newFiles(format, path, options, target);
   }
 
-  @Override
-  public void requireRelatedFiles() {
-    new FileSources(scope).requireRelatedFiles();
-  }
-
   private void requireFiles() {
     require(new RequiredPrivilege.Administrator("read server-side files"));
   }

@@ -68,8 +68,14 @@ final class ViewColumns {
   static Relation.Table byName(Relation.Table table, Dependency seen, String label) {
     ScanSource source =
         table.source() instanceof ScanSource.Files files
-            ? files.withColumns(
-                files.columns().stream().map(each -> typed(each, files, seen)).toList())
+            ? files
+                .withColumns(
+                    files.columns().stream().map(each -> typed(each, files, seen)).toList())
+                .without(
+                    ScanSource.Files.Note.NO_VALUES,
+                    files.columns().stream()
+                        .filter(each -> seen.types().containsKey(each.name()))
+                        .toList())
             : table.source();
     List<Column> now = source.columns();
     List<Column> columns = now;

@@ -126,7 +126,6 @@ public final class WriteLoads {
   }
 
   private static Load complete(StatementScope scope, Load load) {
-    load.requireRelatedFiles();
     Supplier<byte[]> complete =
         () -> {
           try (var _ = scope.tracked().cancellation()) {

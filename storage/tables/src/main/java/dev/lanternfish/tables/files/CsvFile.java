@@ -3,6 +3,8 @@ package dev.lanternfish.tables.files;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
@@ -10,18 +12,20 @@ import dev.lanternfish.tables.text.CsvLines;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.Lines;
 import dev.lanternfish.tables.text.Lookahead;
+import dev.lanternfish.tables.text.Loss;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
@@ -195,10 +199,6 @@ final class CsvFile implements TextFile {
     return settled;
   }
 
-  List<String> names() {
-    return names;
-  }
-
   /** A name that comes again, as Jira writes a list, is numbered. */
   private void name(List<String> header) {
     Set<String> taken = new HashSet<>(header);
@@ -217,12 +217,19 @@ final class CsvFile implements TextFile {
   }
 
   @Override
-  public long sample(Map<String, TypeGuess> guesses, long rows) {
+  public long sample(
+      Map<String, TypeGuess> guesses, long rows, Consumer<Collection<String>> headers) {
+    headers.accept(names);
     return guess(guesses, Set.of(), row -> row < rows);
   }
 
   @Override
-  public void skim(Map<String, TypeGuess> guesses, Set<String> known, BooleanSupplier mayGoOn) {
+  public void skim(
+      Map<String, TypeGuess> guesses,
+      Set<String> known,
+      BooleanSupplier mayGoOn,
+      Consumer<Collection<String>> headers) {
+    headers.accept(names);
     if (!known.containsAll(names)) {
       var _ = guess(guesses, known, _ -> mayGoOn.getAsBoolean());
     }
@@ -251,31 +258,19 @@ final class CsvFile implements TextFile {
   }
 
   @Override
-  public Lines lines(List<Column> columns, Others others, boolean wantsAll) {
+  public Lines lines(Wanted wanted) {
+    List<Column> columns = wanted.columns();
     List<String> all = Lists.transform(columns, Column::name);
-    List<String> first = others.names();
     int[] positions = all.stream().mapToInt(names::indexOf).toArray();
-    // An export may gain or lose columns. One that does both is more likely another kind of file.
-    if (!names.containsAll(withoutRepeats(first))
-        && !first.containsAll(withoutRepeats(names))
-        && !settled.flag(FileColumns.UNION_BY_NAME, false)
-        && others.mustFit().getAsBoolean()) {
-      throw Line.malformed(
-          headerLine,
-          "the header does not have the columns of the %s; if the file belongs with them, give union_by_name => true"
-              .formatted(
-                  others.areEarlierLoads() ? "files that were loaded before" : "other files"));
+    if (!names.isEmpty()) {
+      checkHeader(wanted, withoutRepeats(all));
     }
-    Optional<Rename> renamed =
-        Rename.find(withoutRepeats(first), withoutRepeats(names), others.read());
-    if (renamed.isPresent()
-        && !settled.flag(FileColumns.UNION_BY_NAME, false)
-        && others.mustFit().getAsBoolean()) {
-      throw Line.malformed(
-          headerLine,
-          "the header has \"%s\" where earlier files had \"%s\", which would be NULL; if it was renamed, read the new name, and otherwise give union_by_name => true"
-              .formatted(renamed.get().to(), renamed.get().from()));
-    }
+    int[] exact =
+        wanted.read().stream()
+            .filter(
+                i -> !settled.lists("text_columns", all.get(i)) && Loss.of(settled) == Loss.REFUSED)
+            .mapToInt(i -> i)
+            .toArray();
     if (!all.containsAll(names)) {
       throw Line.malformed(
           headerLine,
@@ -292,8 +287,43 @@ final class CsvFile implements TextFile {
         // Some programs quote every field, and an empty number is still no number.
         fields.add("".equals(field) && columns.get(i).type().kind() != Kind.TEXT ? null : field);
       }
+      for (int i : exact) {
+        if (fields.get(i) instanceof String field && TypeGuess.isShortened(field)) {
+          throw shortened(line, all.get(i));
+        }
+      }
       return new Line(line.number(), fields);
     };
+  }
+
+  private void checkHeader(Wanted wanted, List<String> distinct) {
+    if (settled.flag("only_new", false)) {
+      wanted
+          .expected()
+          .check(
+              "line " + headerLine + ": the header",
+              withoutRepeats(names),
+              name -> distinct.contains(name) && !names.contains(name),
+              "");
+      return;
+    }
+    // An export may gain or lose columns. One that does both is more likely another kind of file.
+    List<String> first = wanted.ofFirstFile();
+    boolean lacksSome =
+        withoutRepeats(first).stream()
+            .anyMatch(name -> !names.contains(name) && !ExpectedColumns.isOptional(name, settled));
+    if (lacksSome && !first.containsAll(withoutRepeats(names))) {
+      throw Line.malformed(
+          headerLine,
+          "the header does not have the columns of the other files; if the file belongs with them, give union_by_name => true");
+    }
+  }
+
+  private static SqlException shortened(Line line, String column) {
+    return new SqlException(
+        SqlState.NUMERIC_VALUE_OUT_OF_RANGE,
+        "line %d, column \"%s\": this number is written as a spreadsheet shortens a long one, without its last digits; export the file again with the column as text, or give lossy => true if the number is meant to be rounded"
+            .formatted(line.number(), column));
   }
 
   /** Leaves out labels_2 and so on, of which each page of an export has its own number. */

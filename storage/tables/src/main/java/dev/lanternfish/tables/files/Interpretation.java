@@ -4,7 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
-import java.util.List;
+import dev.lanternfish.tables.text.TextOptions;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +31,11 @@ public record Interpretation(
         : PLAIN;
   }
 
-  /** Earlier files that have settled this, and nothing else. */
-  public Feed asFeed() {
-    return new Feed("", List.of(), null, records, longNames, null);
+  /** The options of a call, with what the earlier files have settled. */
+  TextOptions settle(TextOptions options) {
+    return records == null || options.has(JsonEnvelope.RECORDS)
+        ? options
+        : JsonEnvelope.withFound(options, records);
   }
 
   /** Fails if an object that was a row has since been taken apart. */

@@ -32,13 +32,17 @@ import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.StringWriter;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.apache.commons.io.function.IOSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -70,7 +74,6 @@ final class JsonFile implements TextFile {
   private final @Nullable String nullText;
   private final @Nullable JsonEnvelope envelope;
   private boolean mayBeEnvelope;
-  private boolean atTop = true;
   private long line;
   private long rowCharacters;
   private @Nullable LargeStep rowStep;
@@ -118,20 +121,34 @@ final class JsonFile implements TextFile {
   }
 
   @Override
-  public long sample(Map<String, TypeGuess> guesses, long rows) {
+  public long sample(
+      Map<String, TypeGuess> guesses, long rows, Consumer<Collection<String>> objects) {
     mayBeEnvelope = envelope == null;
     long row = 0;
-    for (; row < rows && guessRow(guesses, Set.of(), new HashSet<>()); row++) {
+    for (;
+        row < rows && guessRow(guesses, Set.of(), new HashMap<>()) instanceof List<String> keys;
+        row++) {
+      objects.accept(keys);
       mayBeEnvelope = false;
     }
     return row;
   }
 
   @Override
-  public void skim(Map<String, TypeGuess> guesses, Set<String> settled, BooleanSupplier mayGoOn) {
-    Set<String> settledKeys = new HashSet<>();
-    while (mayGoOn.getAsBoolean() && guessRow(guesses, settled, settledKeys)) {
+  public void skim(
+      Map<String, TypeGuess> guesses,
+      Set<String> settled,
+      BooleanSupplier mayGoOn,
+      Consumer<Collection<String>> objects) {
+    Map<String, String> settledKeys = new HashMap<>();
+    for (int width = guesses.size();
+        mayGoOn.getAsBoolean()
+            && guessRow(guesses, settled, settledKeys) instanceof List<String> keys;
+        width = guesses.size()) {
       CancellationCheck.spend(1);
+      if (guesses.size() > width) {
+        objects.accept(keys);
+      }
     }
   }
 
@@ -152,68 +169,96 @@ final class JsonFile implements TextFile {
 
   @Override
   public TextFile continued(InputStream records) {
-    var rest = new JsonFile(records, options);
-    rest.atTop = false;
-    return rest;
+    return new JsonFile(records, options);
   }
 
   @Override
-  public Lines lines(List<Column> columns, Others others, boolean wantsAll) {
-    Lines rows = lines(columns, wantsAll);
-    if (!others.areEarlierLoads()
-        || envelope != null
-        || options.flag(FileColumns.UNION_BY_NAME, false)) {
-      return rows;
-    }
-    return () -> {
-      Line row = rows.next();
-      if (atTop && row != null) {
-        JsonEnvelope.refuseAround(others.names(), columns, row);
-      }
-      atTop = false;
-      return row;
-    };
+  public Lines lines(Wanted wanted) {
+    var rows = new Rows(wanted);
+    return () -> nextRow(rows::read);
   }
 
-  private Lines lines(List<Column> columns, boolean wantsAll) {
-    Map<String, Integer> positions = new HashMap<>();
-    columns.forEach(column -> positions.put(column.name(), positions.size()));
-    Map<String, Integer> asWritten = new HashMap<>();
-    return () ->
-        nextRow(
-            () -> {
-              @Nullable String[] fields = new String[columns.size()];
-              boolean[] seen = new boolean[fields.length];
-              for (String key; (key = parser.nextFieldName()) != null; ) {
-                Integer position = asWritten.get(key);
-                if (position == null) {
-                  String name = Line.name(loss.text(key));
-                  position = positions.get(name);
-                  if (position == null && !wantsAll) {
-                    parser.nextToken();
-                    parser.skipChildren();
-                    continue;
-                  }
-                  if (position == null) {
-                    throw Line.malformed(
-                        line,
-                        "key \"" + name + "\" is in none of the sampled rows; raise sample_rows");
-                  }
-                  if (asWritten.size() < MAX_COLUMNS) {
-                    asWritten.put(key, position);
-                  }
-                }
-                if (seen[position]) {
-                  throw sameKeys();
-                }
-                seen[position] = true;
-                fields[position] =
-                    parser.nextToken() == JsonToken.VALUE_NULL
-                        ? null
-                        : field(columns.get(position));
-              }
-              return new Line(line, Arrays.asList(fields), i -> i < seen.length && seen[i]);
-            });
+  /** Reads objects as lines. */
+  private final class Rows {
+    private final List<Column> columns;
+    private final ExpectedColumns expected;
+    private final Map<String, Integer> positions = new HashMap<>();
+    private final Map<String, Integer> asWritten = new HashMap<>();
+    private final int[] required;
+
+    /** A scan that reads all columns may be meant to read any other too. */
+    private final boolean wantsAll;
+
+    Rows(Wanted wanted) {
+      columns = wanted.columns();
+      expected = wanted.expected();
+      columns.forEach(column -> positions.put(column.name(), positions.size()));
+      required = expected.required().stream().mapToInt(this::positionOf).toArray();
+      wantsAll = IntStream.range(0, columns.size()).allMatch(wanted.read()::contains);
+    }
+
+    private int positionOf(String name) {
+      return positions.getOrDefault(name, -1);
+    }
+
+    /** The object whose opening brace the parser is at. */
+    Line read() throws IOException {
+      @Nullable String[] fields = new String[columns.size()];
+      boolean[] seen = new boolean[fields.length];
+      String unsampled = null;
+      for (String key; (key = parser.nextFieldName()) != null; ) {
+        Integer position = asWritten.get(key);
+        if (position == null) {
+          String name = Line.name(loss.text(key));
+          position = positions.get(name);
+          if (position == null && wantsAll) {
+            throw Line.malformed(
+                line, "key \"" + name + "\" is in none of the sampled rows; raise sample_rows");
+          }
+          if (position == null) {
+            unsampled = name;
+            parser.nextToken();
+            parser.skipChildren();
+            continue;
+          }
+          if (asWritten.size() < MAX_COLUMNS) {
+            asWritten.put(key, position);
+          }
+        }
+        if (seen[position]) {
+          throw sameKeys();
+        }
+        seen[position] = true;
+        fields[position] =
+            parser.nextToken() == JsonToken.VALUE_NULL ? null : field(columns.get(position));
+      }
+      for (int position : required) {
+        if (!seen[position]) {
+          checkKeys(seen, unsampled);
+          break;
+        }
+      }
+      return new Line(line, Arrays.asList(fields), i -> i < seen.length && seen[i]);
+    }
+
+    private void checkKeys(boolean[] seen, @Nullable String unsampled) {
+      List<String> keys = new ArrayList<>();
+      boolean mayWrapRows = false;
+      for (int i = 0; i < seen.length; i++) {
+        if (seen[i]) {
+          keys.add(columns.get(i).name());
+          mayWrapRows |= envelope == null && columns.get(i).type().equals(SqlType.JSONB);
+        }
+      }
+      if (unsampled != null) {
+        keys.add(unsampled);
+      }
+      expected.check(
+          "line " + line + ": the object",
+          keys,
+          name -> !seen[positionOf(name)],
+          mayWrapRows ? "; if the rows are an array inside it, give the option records" : "");
+    }
   }
 
   private SqlException sameKeys() {
@@ -277,23 +322,26 @@ final class JsonFile implements TextFile {
   }
 
   /**
-   * False at the end.
+   * The names of the next object, or null at the end.
    *
    * @param settledKeys collects how the file spells the settled columns
    */
-  private boolean guessRow(
-      Map<String, TypeGuess> guesses, Set<String> settled, Set<String> settledKeys) {
-    IOSupplier<Boolean> guess =
+  private @Nullable List<String> guessRow(
+      Map<String, TypeGuess> guesses, Set<String> settled, Map<String, String> settledKeys) {
+    IOSupplier<List<String>> guess =
         () -> {
+          List<String> names = new ArrayList<>();
           Set<String> seen = new HashSet<>();
           for (String key; (key = parser.nextFieldName()) != null; parser.skipChildren()) {
             parser.nextToken();
-            if (settledKeys.contains(key)) {
+            if (settledKeys.get(key) instanceof String known) {
+              names.add(known);
               continue;
             }
             String name = Line.name(loss.text(key));
+            names.add(name);
             if (settled.contains(name) && settledKeys.size() < MAX_COLUMNS) {
-              settledKeys.add(key);
+              settledKeys.put(key, name);
             } else if (seen.add(name)) {
               guesses.computeIfAbsent(name, _ -> new TypeGuess()).addJson(valueToGuessBy());
             } else {
@@ -304,9 +352,9 @@ final class JsonFile implements TextFile {
                   line, "the objects have more than " + MAX_COLUMNS + " different keys");
             }
           }
-          return true;
+          return names;
         };
-    return nextRow(guess) != null;
+    return nextRow(guess);
   }
 
   private JsonNode valueToGuessBy() throws IOException {

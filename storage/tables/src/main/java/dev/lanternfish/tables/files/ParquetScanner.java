@@ -2,6 +2,7 @@ package dev.lanternfish.tables.files;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -56,14 +57,19 @@ public final class ParquetScanner implements Scanner {
 
   /** Takes every column of any of the files, in a type that holds the values of all. */
   public ScanSource.Files describe(
-      String path, List<ScanSource.File> files, TextOptions options, Feed earlier) {
+      String path,
+      List<ScanSource.File> files,
+      TextOptions options,
+      Interpretation kept,
+      KnownColumns known) {
     FileColumns.allowOnly(options);
     List<List<Seen>> perFile = eachFile(files, this::columns);
     Map<String, Seen> seen = new LinkedHashMap<>();
     perFile.stream()
         .flatMap(List::stream)
         .forEachOrdered(next -> seen.merge(next.column.name(), next, ParquetScanner::united));
-    FileColumns columns = new FileColumns(options, earlier);
+    FileColumns columns = new FileColumns(options, kept, known);
+    perFile.forEach(own -> columns.noteRecord(Lists.transform(own, each -> each.column.name())));
     seen.values()
         .forEach(
             each ->
@@ -101,7 +107,7 @@ public final class ParquetScanner implements Scanner {
       return now.shown.fits(before) ? before : own;
     }
     Optional<SqlType> wider = wider(before, own);
-    if (wider.isEmpty() && !options.flag(FileColumns.UNION_BY_NAME, false)) {
+    if (wider.isEmpty() && !options.flag(ExpectedColumns.UNION_BY_NAME, false)) {
       throw now.differsFrom(before, "; to load it as it is, give union_by_name => true");
     }
     return wider.orElse(own);
@@ -174,6 +180,7 @@ public final class ParquetScanner implements Scanner {
             files(scan),
             file -> {
               Footer footer = parquet.footer(file);
+              checkSchema(scan, file, footer);
               return matching(scan, schema, file).stream()
                   .map(group -> split(file, footer, group))
                   .toList();
@@ -181,6 +188,18 @@ public final class ParquetScanner implements Scanner {
         .stream()
         .flatMap(List::stream)
         .toList();
+  }
+
+  /** It comes before pruning, which skips a file that lacks a column of the filter. */
+  private static void checkSchema(Scan scan, ScanSource.File file, Footer footer) {
+    var expected = new ExpectedColumns(scan, file);
+    if (!expected.required().isEmpty() && !footer.rowGroups().isEmpty()) {
+      expected.check(
+          '"' + file.uri() + '"',
+          Lists.transform(footer.sqlColumns(), Column::name),
+          name -> footer.byName(name) == null,
+          "");
+    }
   }
 
   private static Split split(ScanSource.File file, Footer footer, BlockMetadata group) {

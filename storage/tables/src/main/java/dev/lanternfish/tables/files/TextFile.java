@@ -6,37 +6,49 @@ import dev.lanternfish.tables.text.Lines;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
 import java.io.InputStream;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One open file of read_csv or read_json. */
 sealed interface TextFile permits CsvFile, JsonFile {
-  /** Adds what up to {@code rows} rows show to the guesses, by column name, and counts the rows. */
-  long sample(Map<String, TypeGuess> guesses, long rows);
-
-  /** Goes on, for as long as it may, with the guesses of the columns that are not settled. */
-  void skim(Map<String, TypeGuess> guesses, Set<String> settled, BooleanSupplier mayGoOn);
+  /**
+   * Adds what up to {@code rows} rows show to the guesses, by column name, and counts the rows.
+   *
+   * @param records takes the names of the header, or of each object
+   */
+  long sample(Map<String, TypeGuess> guesses, long rows, Consumer<Collection<String>> records);
 
   /**
-   * What a file is compared with.
+   * Goes on, for as long as it may, with the guesses of the columns that are not settled.
    *
-   * @param names those of the statement's first file, or of what earlier loads have read
-   * @param mustFit false for a file that its load keeps out
-   * @param read the columns that the statement reads, if the names are all that a feed of 0.4.0 has
-   *     had
+   * @param records takes at least the names of each record that shows a further column
    */
-  record Others(
-      List<String> names, boolean areEarlierLoads, BooleanSupplier mustFit, List<String> read) {}
+  void skim(
+      Map<String, TypeGuess> guesses,
+      Set<String> settled,
+      BooleanSupplier mayGoOn,
+      Consumer<Collection<String>> records);
 
   /**
-   * The rows, each with a field for each of the columns.
+   * What a scan wants of a file.
    *
-   * @param wantsAll whether the scan reads all of them, and so may be meant to read any other too
+   * @param columns the files' own, under their written names
+   * @param read the positions of those that the scan reads
+   * @param ofFirstFile the names that a header is compared with, unless the statement is a load
    */
-  Lines lines(List<Column> columns, Others others, boolean wantsAll);
+  record Wanted(
+      List<Column> columns,
+      List<Integer> read,
+      List<String> ofFirstFile,
+      ExpectedColumns expected) {}
+
+  /** The rows, each with a field for each of the columns. */
+  Lines lines(Wanted wanted);
 
   /** Whether a NULL in this column may mean that the file does not have the column. */
   boolean mayLack(String column);

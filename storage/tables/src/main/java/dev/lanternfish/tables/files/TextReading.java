@@ -31,7 +31,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.apache.commons.io.IOUtils;
 import org.jspecify.annotations.Nullable;
 
@@ -96,9 +95,9 @@ record TextReading(Scan scan, TextOptions options) {
     Map<Integer, Object> defaults = new HashMap<>();
     PathColumns.values(scan, stored, i -> file.mayLack(columns.get(i).name()))
         .forEach((position, constant) -> defaults.compute(position, (_, _) -> constant.value()));
-    Lookahead sampled = new Lookahead(lines(top == null ? file : top));
+    Lookahead sampled = new Lookahead(lines(stored, top == null ? file : top));
     return new LinePages(
-            top == null ? sampled : lines(file),
+            top == null ? sampled : lines(stored, file),
             sampled.sample(),
             TableColumn.of(source().columns()),
             scan.columns(),
@@ -117,24 +116,18 @@ record TextReading(Scan scan, TextOptions options) {
         .keySet();
   }
 
-  private Lines lines(TextFile file) {
+  private Lines lines(ScanSource.File stored, TextFile file) {
     List<Column> columns = FileNaming.written(source());
     int own = PathColumns.ownColumns(source());
-    List<String> earlier = Feed.before(source()).orElse(Feed.NONE).expectedOf(source());
     List<Column> ofFirstFile =
-        columns.subList(0, (int) Math.min(own, options.count(FIRST_WIDTH, own)));
+        columns.subList(0, (int) Math.min(own, options.count(FIRST_WIDTH, 0)));
     Lines lines =
         file.lines(
-            columns.subList(0, own),
-            new TextFile.Others(
-                earlier.isEmpty() ? Lists.transform(ofFirstFile, Column::name) : earlier,
-                !earlier.isEmpty(),
-                () -> true,
-                IntStream.range(0, own)
-                    .filter(i -> source().has(Note.READ, source().columns().get(i)))
-                    .mapToObj(i -> columns.get(i).name())
-                    .toList()),
-            IntStream.range(0, own).allMatch(scan.columns()::contains));
+            new TextFile.Wanted(
+                columns.subList(0, own),
+                scan.columns().stream().filter(i -> i >= 0 && i < own).toList(),
+                Lists.transform(ofFirstFile, Column::name),
+                new ExpectedColumns(scan, stored)));
     return own == columns.size()
         ? lines
         : () -> lines.next() instanceof Line line ? line.paddedTo(columns.size()) : null;

@@ -48,11 +48,18 @@ final class TextSampling {
   private final TextOptions options;
   private final boolean isLoad;
   private final Map<String, TypeGuess> guesses = new LinkedHashMap<>();
+  private final FileColumns columns;
   private int firstWidth;
   private long rowsLeft;
   private long bytesLeft;
 
-  TextSampling(Locations locations, ScanSource.Format format, TextOptions options) {
+  TextSampling(
+      Locations locations,
+      ScanSource.Format format,
+      TextOptions options,
+      Interpretation kept,
+      KnownColumns known) {
+    columns = new FileColumns(options, kept, known);
     this.locations = locations;
     this.format = format;
     this.options = options;
@@ -61,7 +68,7 @@ final class TextSampling {
     bytesLeft = isLoad ? SKIMMED_BYTES_OF_A_LOAD : SKIMMED_BYTES;
   }
 
-  ScanSource.Files describe(String path, List<ScanSource.File> files, Feed earlier) {
+  ScanSource.Files describe(String path, List<ScanSource.File> files) {
     int step = Math.ceilDiv(files.size(), LATER_FILES);
     for (int i = 0; i < files.size(); i++) {
       boolean sampled = rowsLeft > 0 || (files.size() - 1 - i) % step == 0;
@@ -69,13 +76,16 @@ final class TextSampling {
         look(files.get(i), sampled);
       }
     }
+    if (bytesLeft <= 0) {
+      columns.noteSkippedRecords();
+    }
     if (guesses.isEmpty() && !isLoad) {
       throw new SqlException(SqlState.BAD_COPY_FILE_FORMAT, "\"" + path + "\" has no columns");
     }
-    var columns =
-        new FileColumns(options.with(TextReading.FIRST_WIDTH, String.valueOf(firstWidth)), earlier);
     guesses.forEach(columns::addGuessed);
-    return columns.source(format, path, files);
+    return columns
+        .source(format, path, files)
+        .withOption(TextReading.FIRST_WIDTH, String.valueOf(firstWidth));
   }
 
   private void look(ScanSource.File file, boolean sampled) {
@@ -90,7 +100,7 @@ final class TextSampling {
         try (var text = new CountingInputStream(part.text())) {
           TextFile rows = naming(file, part.name(), () -> sample(text, sampled));
           skimming = true;
-          rows.skim(guesses, settled(), () -> text.getCount() < bytesLeft);
+          rows.skim(guesses, settled(), () -> text.getCount() < bytesLeft, columns::noteRecord);
           bytesLeft -= text.getCount();
         }
       }
@@ -109,7 +119,7 @@ final class TextSampling {
   private TextFile sample(InputStream text, boolean sampled) {
     TextFile file = TextFile.of(format, text, options);
     if (sampled) {
-      rowsLeft -= file.sample(guesses, rowsLeft > 0 ? rowsLeft : LATER_ROWS);
+      rowsLeft -= file.sample(guesses, rowsLeft > 0 ? rowsLeft : LATER_ROWS, columns::noteRecord);
       firstWidth = firstWidth == 0 ? guesses.size() : firstWidth;
     }
     return file;

@@ -8,14 +8,10 @@ import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Scanner;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.text.TextOptions;
-import dev.lanternfish.tables.unpack.Unpacking;
-import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.regex.Pattern;
 
 /** Scans of read_csv and read_json. A large file of plain text is read in ranges. */
@@ -49,7 +45,8 @@ public final class TextScanner implements Scanner {
       String path,
       List<ScanSource.File> files,
       TextOptions options,
-      Feed earlier) {
+      Interpretation kept,
+      KnownColumns known) {
     if (format == ScanSource.Format.CSV) {
       FileColumns.allowOnly(
           options,
@@ -71,34 +68,11 @@ public final class TextScanner implements Scanner {
     }
 
     try {
-      return new TextSampling(locations, format, earlier.settle(options))
-          .describe(path, files, earlier);
+      return new TextSampling(locations, format, kept.settle(options), kept, known)
+          .describe(path, files);
     } catch (JsonEnvelope.Found envelope) {
-      return new TextSampling(locations, format, envelope.addTo(options))
-          .describe(path, files, earlier);
-    }
-  }
-
-  /** The names of the columns of a source's last CSV file that has any. */
-  public Optional<List<String>> lastHeader(ScanSource.Files source) {
-    return source.files().reversed().stream()
-        .filter(_ -> source.format() == ScanSource.Format.CSV)
-        .map(file -> TextReading.naming(file, "", () -> header(file, FileColumns.options(source))))
-        .filter(names -> !names.isEmpty())
-        .findFirst();
-  }
-
-  private List<String> header(ScanSource.File file, TextOptions options) {
-    try (InputStream input = stream(file)) {
-      Iterator<Unpacking.Part> parts = Unpacking.parts(input, options);
-      if (!parts.hasNext()) {
-        return List.of();
-      }
-      try (InputStream text = parts.next().text()) {
-        return new CsvFile(text, options).names();
-      }
-    } catch (IOException e) {
-      throw TextOptions.unreadable(e);
+      return new TextSampling(locations, format, envelope.addTo(options), kept, known)
+          .describe(path, files);
     }
   }
 

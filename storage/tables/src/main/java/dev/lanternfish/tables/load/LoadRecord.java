@@ -2,7 +2,6 @@ package dev.lanternfish.tables.load;
 
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
-import dev.lanternfish.tables.files.Feed;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -12,10 +11,11 @@ import java.util.stream.Stream;
  * The catalog's entry for what a table has loaded with {@code only_new}. The files are listed in
  * segments, which lie among the table's files and never change. See journal/loading-once.md.
  *
- * @param segments oldest first. A later one overrides what an earlier one says of a file or a feed.
+ * @param segments oldest first. A later one overrides what an earlier one says of a file or a
+ *     column.
  * @param feeds those that 0.4.0 kept here, which any segment overrides
  */
-public record LoadRecord(List<Segment> segments, List<Feed> feeds) {
+public record LoadRecord(List<Segment> segments, List<FormerFeed> feeds) {
   /** The table's folder follows, which a rename or a TRUNCATE keeps. */
   public static final String PREFIX = "loaded-files/";
 

@@ -15,7 +15,8 @@ import com.google.errorprone.annotations.Keep;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
-import dev.lanternfish.tables.files.Feed;
+import dev.lanternfish.tables.files.KnownColumn;
+import dev.lanternfish.tables.files.KnownColumns;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.load.LoadRecord.Segment;
@@ -44,13 +45,15 @@ public final class LoadedFiles {
   /**
    * A segment's file.
    *
+   * @param columns those that its loads added or changed
    * @param digested files of earlier segments, with a digest if they could still be read for one
    * @param parts for each of the files, its {@link FilePart}. Those that 0.5.0 or an earlier
    *     release loaded have null, or the list is empty.
    */
   private record Stored(
       List<ScanSource.File> files,
-      List<Feed> feeds,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<KnownColumn> columns,
+      List<FormerFeed> feeds,
       @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
           List<ScanSource.File> digested,
       @JsonSetter(nulls = Nulls.AS_EMPTY) List<@Nullable String> parts) {
@@ -58,7 +61,7 @@ public final class LoadedFiles {
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     @Keep
     static Stored of(List<ScanSource.File> files) {
-      return new Stored(files, List.of(), List.of(), List.of());
+      return new Stored(files, List.of(), List.of(), List.of(), List.of());
     }
 
     Stream<Entry> entries() {
@@ -71,18 +74,23 @@ public final class LoadedFiles {
   private record Entry(ScanSource.File file, @Nullable String part) {}
 
   /**
-   * A segment's files by URI, and its feeds by name.
+   * A segment's files by URI, and its columns and feeds by name.
    *
    * @param respelled those of the files whose URI is not plain, by the plain one
    */
   private record Content(
       Map<String, Entry> files,
       ListMultimap<String, Entry> respelled,
-      Map<String, Feed> feeds,
+      Map<String, KnownColumn> columns,
+      Map<String, FormerFeed> feeds,
       Map<String, ScanSource.File> digested) {
     /** Of those with one name, the last counts. */
-    static Content of(Stream<Entry> files, Stream<Feed> feeds, Stream<ScanSource.File> digested) {
-      Map<String, Feed> oldestFirst = new LinkedHashMap<>();
+    static Content of(
+        Stream<Entry> files,
+        Stream<KnownColumn> columns,
+        Stream<FormerFeed> feeds,
+        Stream<ScanSource.File> digested) {
+      Map<String, FormerFeed> oldestFirst = new LinkedHashMap<>();
       feeds.forEachOrdered(
           feed -> {
             oldestFirst.remove(feed.name());
@@ -94,6 +102,8 @@ public final class LoadedFiles {
           Multimaps.index(
               Maps.filterKeys(all, uri -> !uri.equals(Locations.plain(uri))).values(),
               entry -> Locations.plain(entry.file.uri())),
+          columns.collect(
+              toMap(KnownColumn::name, column -> column, (_, later) -> later, LinkedHashMap::new)),
           oldestFirst,
           byUri(digested, ScanSource.File::uri));
     }
@@ -139,10 +149,6 @@ public final class LoadedFiles {
           .findFirst();
     }
 
-    Stream<String> uris() {
-      return newestFirst.stream().flatMap(each -> each.files.keySet().stream());
-    }
-
     /** A recorded file, with the digest that a later load has added. */
     ScanSource.File withDigest(ScanSource.File file) {
       return Location.lacksDigest(file)
@@ -181,20 +187,14 @@ public final class LoadedFiles {
       return due;
     }
 
-    Optional<Feed> feed(String name) {
-      return newestFirst.stream()
-          .map(each -> each.feeds.get(name))
-          .filter(Objects::nonNull)
-          .findFirst();
-    }
-
-    /** The feeds of a name's {@link FeedNames#family}, newest first. */
-    List<Feed> family(String name) {
-      String family = FeedNames.family(name);
-      return newestFirst.stream()
-          .flatMap(each -> List.copyOf(each.feeds.values()).reversed().stream())
-          .filter(feed -> FeedNames.family(feed.name()).equals(family))
-          .toList();
+    KnownColumns columns() {
+      Content all =
+          Content.of(
+              Stream.empty(),
+              newestFirst.reversed().stream().flatMap(each -> each.columns.values().stream()),
+              newestFirst.reversed().stream().flatMap(each -> each.feeds.values().stream()),
+              Stream.empty());
+      return FormerFeed.fold(all.feeds.values(), all.columns.values());
     }
 
     /** Whether another write has loaded a file since this load chose it. */
@@ -207,11 +207,7 @@ public final class LoadedFiles {
           .filter(file -> hasOvertaken(load, file))
           .map(ScanSource.File::uri)
           .findFirst()
-          .or(
-              () ->
-                  feed(load.feed().name())
-                      .filter(recorded -> load.changesFeed() && !load.mayReplace(recorded))
-                      .map(_ -> load.source().name()));
+          .or(() -> Optional.of(load.source().name()).filter(_ -> load.clashesWith(columns())));
     }
   }
 
@@ -224,6 +220,7 @@ public final class LoadedFiles {
               (segment, content) ->
                   segment.files()
                       + content.digested.size()
+                      + content.columns.size()
                       + content.feeds.values().stream()
                           .mapToInt(feed -> 1 + feed.columns().size() / 2)
                           .sum())
@@ -235,7 +232,8 @@ public final class LoadedFiles {
   }
 
   Lookup in(LoadRecord record) {
-    Content oldest = Content.of(Stream.empty(), record.feeds().stream(), Stream.empty());
+    Content oldest =
+        Content.of(Stream.empty(), Stream.empty(), record.feeds().stream(), Stream.empty());
     return new Lookup(
         Stream.concat(record.segments().reversed().stream().map(this::read), Stream.of(oldest))
             .toList(),
@@ -243,8 +241,8 @@ public final class LoadedFiles {
   }
 
   /**
-   * A file that another write has loaded since one of these loads chose it, or a pattern whose
-   * columns both have changed.
+   * A file that another write has loaded since one of these loads chose it, or the path of a load
+   * that gives a column another type than such a write has.
    */
   public Optional<String> findOvertaken(List<Load> loads, LoadRecord record) {
     Lookup loaded = in(record);
@@ -252,7 +250,7 @@ public final class LoadedFiles {
   }
 
   /**
-   * Stores the loads' files and feeds, with digests for older files that lack them, and merges
+   * Stores the loads' files and columns, with digests for older files that lack them, and merges
    * older segments if that is due.
    *
    * @param keys gives an unused key among the table's files
@@ -264,9 +262,8 @@ public final class LoadedFiles {
         write(
             Content.of(
                 loads.stream().flatMap(LoadedFiles::entriesOf),
-                loads.stream()
-                    .flatMap(load -> load.feedAmong(loads).stream())
-                    .sorted(Comparator.comparingInt(feed -> feed.columns().size())),
+                loads.stream().flatMap(load -> load.changedColumns().stream()),
+                Stream.empty(),
                 Stream.concat(
                         in(newest).dueForDigest().reversed().stream(), accepted(loads, in(newest)))
                     .map(file -> locations.resolve(file).withDigest(file))),
@@ -280,6 +277,7 @@ public final class LoadedFiles {
         write(
             Content.of(
                 older.stream().flatMap(part -> part.files.values().stream()),
+                older.stream().flatMap(part -> part.columns.values().stream()),
                 older.stream().flatMap(part -> part.feeds.values().stream()),
                 older.stream().flatMap(part -> part.digested.values().stream())),
             keys.get());
@@ -304,6 +302,7 @@ public final class LoadedFiles {
         Sealed.write(
             new Stored(
                 content.files.values().stream().map(Entry::file).toList(),
+                List.copyOf(content.columns.values()),
                 List.copyOf(content.feeds.values()),
                 List.copyOf(content.digested.values()),
                 content.files.values().stream().<@Nullable String>map(Entry::part).toList()));
@@ -319,7 +318,12 @@ public final class LoadedFiles {
       String key = segment.key();
       Stored stored =
           Sealed.read(store.require(key, () -> store.get(key)), Stored.class, store.uri(key));
-      content = Content.of(stored.entries(), stored.feeds.stream(), stored.digested.stream());
+      content =
+          Content.of(
+              stored.entries(),
+              stored.columns.stream(),
+              stored.feeds.stream(),
+              stored.digested.stream());
       segments.put(segment, content);
     }
     return content;

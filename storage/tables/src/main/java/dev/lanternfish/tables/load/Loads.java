@@ -2,12 +2,12 @@ package dev.lanternfish.tables.load;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import com.google.common.base.Suppliers;
+import com.google.common.base.Ascii;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.tables.files.Feed;
-import dev.lanternfish.tables.files.TextScanner;
+import dev.lanternfish.tables.files.FileColumns;
+import dev.lanternfish.tables.files.KnownColumns;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.text.TextOptions;
@@ -28,7 +28,7 @@ public final class Loads {
 
   /** Finds the columns of a call's files, and leaves out all files if they have none. */
   public interface Describer {
-    ScanSource.Files describe(Call call, List<ScanSource.File> files, Feed earlier);
+    ScanSource.Files describe(Call call, List<ScanSource.File> files, KnownColumns known);
   }
 
   private enum OnChange {
@@ -39,26 +39,20 @@ public final class Loads {
 
   private final Locations locations;
   private final LoadedFiles segments;
-  private final TextScanner texts;
   private final Describer describer;
 
   /** For a file whose tag has moved, the loaded one that it equals. Finding that out reads it. */
   private final Cache<ScanSource.File, ScanSource.File> unchanged =
       Caffeine.newBuilder().maximumSize(REMEMBERED_FILES).build();
 
-  public Loads(Locations locations, LoadedFiles segments, TextScanner texts, Describer describer) {
+  public Loads(Locations locations, LoadedFiles segments, Describer describer) {
     this.locations = locations;
     this.segments = segments;
-    this.texts = texts;
     this.describer = describer;
   }
 
-  /**
-   * Chooses the files of a call that a table's record lacks.
-   *
-   * @param filled the names of the columns that the statement fills, in order
-   */
-  public Load choose(Call call, LoadRecord record, List<String> filled) {
+  /** Chooses the files of a call that a table's record lacks. */
+  public Load choose(Call call, LoadRecord record) {
     OnChange onChange = onChange(call.options);
     // A bad value fails the statement even while there is no file.
     var _ = call.options.flag(MAY_DROP_ROWS, false);
@@ -79,7 +73,7 @@ public final class Loads {
                       .map(then -> isReloaded(at, loaded.withDigest(then), now, onChange))
                       .orElse(true);
                 });
-    Load load = describe(call, files, loaded, filled);
+    Load load = describe(call, files, loaded);
     return anyInDoubt.get() ? load.acceptingFilesInDoubt() : load;
   }
 
@@ -119,49 +113,41 @@ public final class Loads {
   public Load remainder(Load load, Call call, LoadRecord record) {
     LoadedFiles.Lookup loaded = segments.in(record);
     List<ScanSource.File> files = load.source().files();
-    if (files.isEmpty() || loaded.findOvertaken(load).isEmpty()) {
+    if (files.isEmpty() || (!load.predatesKnownColumns() && loaded.findOvertaken(load).isEmpty())) {
       return load;
     }
     files.forEach(file -> requireSamePart(call, loaded, file));
     return describe(
-        call,
-        files.stream().filter(file -> !loaded.hasOvertaken(load, file)).toList(),
-        loaded,
-        load.filled());
+        call, files.stream().filter(file -> !loaded.hasOvertaken(load, file)).toList(), loaded);
   }
 
   /** Adds what later loads compare their files with. It reads local files to their ends. */
   public Load complete(Load load) {
-    ScanSource.Files source = load.source();
-    var digested =
-        new Load(
-            source.withFiles(
-                source.files().stream()
-                    .map(file -> locations.resolve(file).withDigest(file))
-                    .toList()));
-    return texts
-        .lastHeader(source)
-        .map(load.feed()::withHeader)
-        .map(digested::with)
-        .orElse(digested);
+    ScanSource.Files source = (load.isNarrowed() ? withOwnColumns(load) : load).source();
+    return new Load(
+        source.withFiles(
+            source.files().stream()
+                .map(file -> locations.resolve(file).withDigest(file))
+                .toList()));
   }
 
-  private Load describe(
-      Call call, List<ScanSource.File> files, LoadedFiles.Lookup loaded, List<String> filled) {
-    String uri = locations.resolve(call.path).uri();
-    FeedChoice choice =
-        FeedChoice.of(
-            call,
-            uri,
-            loaded,
-            Suppliers.memoize(() -> describer.describe(call, files, Feed.NONE)),
-            filled);
-    Feed earlier = choice.earlier();
-    ScanSource.Files found = FilePart.noteIn(describer.describe(call, files, earlier), call);
+  /** A name that only a waiting file has must still be new when that file's turn comes. */
+  private Load withOwnColumns(Load load) {
+    ScanSource.Files source = load.source();
+    var call =
+        new Call(
+            Ascii.toLowerCase(source.format().name()),
+            source.name(),
+            FileColumns.givenOptions(source));
+    return load.recordingColumnsOf(describer.describe(call, source.files(), load.before()));
+  }
+
+  private Load describe(Call call, List<ScanSource.File> files, LoadedFiles.Lookup loaded) {
+    ScanSource.Files found =
+        FilePart.noteIn(describer.describe(call, files, loaded.columns()), call);
     Map<String, ScanSource.File> replaced = new HashMap<>();
     found.files().forEach(now -> loaded.file(now).ifPresent(then -> replaced.put(now.uri(), then)));
-    return Load.of(
-        found, earlier.after(found, choice.name()), FeedNames.own(call, uri), filled, replaced);
+    return Load.of(found, replaced);
   }
 
   private boolean isReloaded(

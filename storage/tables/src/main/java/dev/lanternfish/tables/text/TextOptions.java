@@ -102,7 +102,7 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
   public Set<Integer> listed(String name, List<String> columns) {
     String list = text(name, "");
     Set<Integer> positions = new HashSet<>();
-    for (String column : list.equals("*") ? columns : names(list)) {
+    for (String column : list.equals("*") ? columns : names(name)) {
       if (!columns.contains(column)) {
         throw new SqlException(
             SqlState.INVALID_COLUMN_REFERENCE,
@@ -115,13 +115,14 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
 
   /** Whether such a list has this column, whichever others it names. */
   public boolean lists(String name, String column) {
-    String list = text(name, "");
-    return list.equals("*") || names(list).contains(column);
+    return text(name, "").equals("*") || names(name).contains(column);
   }
 
-  private static List<String> names(String list) {
+  /** The names that such a list spells out. */
+  public List<String> names(String option) {
+    String list = text(option, "");
     return LISTED_NAME
-        .matcher(list)
+        .matcher(list.equals("*") ? "" : list)
         .results()
         .map(
             name ->

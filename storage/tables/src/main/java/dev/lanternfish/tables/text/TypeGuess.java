@@ -8,6 +8,8 @@ import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.tables.schema.IcebergTypes;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,17 @@ import org.jspecify.annotations.Nullable;
  * too, and reading the others fails: as text it would sort and compare wrongly without a word.
  */
 public final class TypeGuess {
+  /** The types that it gives to values that are not nested. */
+  public static final Set<SqlType> PLAIN_TYPES =
+      Set.of(
+          SqlType.TEXT,
+          SqlType.BOOLEAN,
+          SqlType.BIGINT,
+          SqlType.NUMERIC,
+          SqlType.DATE,
+          SqlType.TIMESTAMP,
+          SqlType.TIMESTAMPTZ);
+
   /** A postal code or a phone number, whose leading zero or plus a number would not keep. */
   private static final Pattern CODE = Pattern.compile("\\s*(?:[0+]\\d[\\d ]*|0\\d+[.,]\\d+\\s*)");
 
@@ -24,6 +37,9 @@ public final class TypeGuess {
   private static final Pattern NUMBER =
       Pattern.compile(
           "(?!\\d+[eE]\\d)(?:-|\\+(?=\\d*\\.))?(?:0|[1-9]\\d*|(?=\\.\\d))(\\.\\d+)?([eE][-+]?\\d{1,3})?");
+
+  private static final Pattern SHORTENED =
+      Pattern.compile("-?[1-9][.,]?(?<fraction>(?<=[.,])\\d+|)E\\+(?<exponent>1[1-9]|[2-9]\\d)");
 
   /** How other programs write a missing value. It is no evidence that a column is text. */
   private static final Pattern MISSING = Pattern.compile("(?i)null|\\\\N|#?n/?a|nan|none|-");
@@ -80,17 +96,28 @@ public final class TypeGuess {
   private @Nullable SqlType type;
   private long leadOverText;
   private boolean hasStrings;
-  private boolean hasOtherJson;
+  private boolean hasUnquoted;
+  private boolean hasNested;
 
   public SqlType type() {
-    if (hasStrings && hasOtherJson) {
+    if (hasNested) {
       return SqlType.JSONB;
     }
-    return type == null || leadOverText < 0 ? SqlType.TEXT : type;
+    return type == null || leadOverText < 0 || (hasStrings && hasUnquoted) ? SqlType.TEXT : type;
+  }
+
+  /**
+   * The type of a column whose earlier files had one guess, and whose later ones another. A subject
+   * stays text on a day when the only one looks like a date.
+   */
+  public static SqlType wider(SqlType before, SqlType found) {
+    return before.equals(SqlType.TEXT) || before.equals(SqlType.JSONB)
+        ? before
+        : widening(before, found).orElse(found);
   }
 
   public boolean hasValues() {
-    return type != null || leadOverText != 0;
+    return type != null || leadOverText != 0 || hasNested;
   }
 
   /** Takes a field of a CSV file, or a folder's name. */
@@ -98,25 +125,28 @@ public final class TypeGuess {
     if (field != null && !isMissing(field)) {
       vote(FORMATTED_NUMBER.matcher(field).matches() ? SqlType.NUMERIC : ofField(field));
       if (CODE.matcher(field).matches()) {
-        add(SqlType.TEXT, SqlType.TEXT);
+        add(SqlType.TEXT);
       }
     }
   }
 
-  /** A string counts as a field does, but is never a number. Values of mixed kinds are jsonb. */
+  /**
+   * A string counts as a field does, but is never a number. Plain values of mixed kinds are text,
+   * in which 5 and "5" are one value.
+   */
   public void addJson(JsonNode value) {
     if (value.isTextual()) {
       if (!isMissing(value.textValue())) {
         hasStrings = true;
         vote(ofString(value.textValue()));
       }
+    } else if (value.isContainerNode()) {
+      hasNested = true;
     } else if (!value.isNull()) {
-      hasOtherJson = true;
+      hasUnquoted = true;
       SqlType number =
           value.isIntegralNumber() && value.canConvertToLong() ? SqlType.BIGINT : SqlType.NUMERIC;
-      add(
-          value.isNumber() ? number : value.isBoolean() ? SqlType.BOOLEAN : SqlType.JSONB,
-          SqlType.JSONB);
+      add(value.isNumber() ? number : SqlType.BOOLEAN);
     }
   }
 
@@ -136,7 +166,7 @@ public final class TypeGuess {
       leadOverText--;
     } else {
       leadOverText++;
-      add(seen, SqlType.TEXT);
+      add(seen);
     }
   }
 
@@ -158,6 +188,19 @@ public final class TypeGuess {
   /** Whether a number would lose how this is written, as with 007, +49 or 0x1F. */
   static boolean isCode(String field) {
     return CODE.matcher(field).matches() || CharMatcher.anyOf("_xXoObB").matchesAnyOf(field);
+  }
+
+  /**
+   * Whether this is how a spreadsheet saves a whole number of twelve digits or more, as 3.60001E+11
+   * for 360001234567, with its last digits left out.
+   */
+  public static boolean isShortened(String field) {
+    if (!field.startsWith("E+", field.length() - "E+11".length())) {
+      return false;
+    }
+    Matcher number = SHORTENED.matcher(field);
+    return number.matches()
+        && Integer.parseInt(number.group("exponent")) > number.group("fraction").length();
   }
 
   static boolean isWholeDate(String field) {
@@ -188,15 +231,14 @@ public final class TypeGuess {
     }
   }
 
-  private void add(SqlType seen, SqlType mixture) {
-    SqlType known = type == null ? seen : type;
-    type =
-        known.equals(seen)
-            ? seen
-            : WIDENINGS.stream()
-                .filter(family -> family.contains(known) && family.contains(seen))
-                .map(family -> family.get(Math.max(family.indexOf(known), family.indexOf(seen))))
-                .findFirst()
-                .orElse(mixture);
+  private void add(SqlType seen) {
+    type = type == null || type.equals(seen) ? seen : widening(type, seen).orElse(SqlType.TEXT);
+  }
+
+  private static Optional<SqlType> widening(SqlType one, SqlType other) {
+    return WIDENINGS.stream()
+        .filter(family -> family.contains(one) && family.contains(other))
+        .map(family -> family.get(Math.max(family.indexOf(one), family.indexOf(other))))
+        .findFirst();
   }
 }

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.base.Splitter;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,13 +17,11 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.SplittableRandom;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -168,10 +165,9 @@ class LaterLoadsTest {
       quoteCharacter = '`',
       textBlock =
           """
-          csv  | id, body | id,body~1,a                         | id,text~2,b                                                          | 22P04 | union_by_name
-          csv  | 1, *     | body~a                              | b~c                                                                  | 42703 | union_by_name
-          csv  | *        | id,body~1,a                         | Text,Nummer~3,2                                                      | 42703 | union_by_name
-          json | *        | {'id': 1}                           | {'error': 429}                                                       | 42703 | union_by_name
+          csv  | id, body | id,body~1,a                         | id,text~2,b                                                          | 22P04 | optional_columns
+          csv  | *        | id,body~1,a                         | Text,Nummer~3,2                                                      | 42703 | by name
+          json | *        | {'id': 1}                           | {'error': 429}                                                       | 42703 | by name
           json | id, body | [{'id': 1, 'body': 'a', 'ok': 'y'}] | {'ok': 'y', 'tickets': [{'id': 2, 'body': 'b', 'ok': 'y'}]}          | 22P04 | records
           json | id, body | [{'id': 1, 'body': 'a', 'ok': 'y'}] | {'ok': 'y', 'data': {'tags': [1], 'rows': [{'id': 2, 'body': 'b'}]}} | 22P04 | records
           """)
@@ -188,12 +184,15 @@ class LaterLoadsTest {
   }
 
   @Test
-  void aHeaderIsComparedWithTheLastOneAndNotWithAllThatThereWere() throws Exception {
-    List<String> files = List.of("id,body~1,a", "id~2", "id,due~3,2026-01-02");
+  void aHeaderMayLackAColumnBesideANewOneOnlyIfThatIsDeclared() throws Exception {
+    List<String> files = List.of("id,body~1,a", "id~2");
     for (String content : files) {
       arrive("f" + files.indexOf(content), content);
       sql.run(load("*", "csv", ""));
     }
+    arrive("f2", "id,due~3,2026-01-02");
+    assertFails(sql, load("*", "csv", ""), "22P04");
+    sql.run(load("*", "csv", ", optional_columns => 'body'"));
     arrive("g", "id,amount~4,1.5");
     sql.run(load("*", "csv", ", union_by_name => true"));
     arrive("h", "amount,id~2.5,5");
@@ -205,9 +204,10 @@ class LaterLoadsTest {
   void longNamesThatBeginAlikeKeepTheirColumns() throws Exception {
     String question = "q".repeat(70);
     arrive("1", "{'%sa': 1, '%<sb': 'one'}".formatted(question));
-    sql.run(load("*", "json", ""));
+    String load = load("q".repeat(63) + ", " + "q".repeat(61) + "_2", "json", "");
+    sql.run(load);
     arrive("2", "{'%sb': 'two', '%<sa': 2}".formatted(question));
-    sql.run(load("*", "json", ""));
+    sql.run(load);
     assertThat(stored("id || body")).isEqualTo("1one 2two");
   }
 
@@ -221,28 +221,6 @@ class LaterLoadsTest {
     }
     assertThat(sql.rows("SELECT count(id), count(body) FROM t"))
         .containsExactly(List.of("18", "36"));
-  }
-
-  @ParameterizedTest
-  @CsvSource({
-    "shop_11, shop_22, 2a 3b",
-    "shop2011, shop2022, 2a 3b",
-    "11/2026-12-31, 22/2026-12-31, 2a 3b",
-    "2026-12-31, 2027-01-01, 2a",
-    "x_20261231T2300, x_20270101T0000, 2a",
-    "2026/12/31/23, 2027/1/1/0, 2a",
-    "31.12.2026, 01.01.2027, 2a",
-    "2026-12, 2027-01, 2a",
-    "year=2026/month=12, year=2027/month=1, 2a"
-  })
-  void patternsShareTheirColumnsOnlyIfTheyDifferInADate(String first, String second, String rows)
-      throws Exception {
-    arrive(first + "/a", "{'id': 2, 'body': 'a'}");
-    arrive(second + "/a", "{'id': 3, 'text': 'b'}");
-    for (String folder : List.of(first, second)) {
-      sql.run("INSERT INTO t SELECT a, b FROM " + call("json", folder, "") + " n (a, b)");
-    }
-    assertThat(stored("id || body")).isEqualTo(rows);
   }
 
   @ParameterizedTest
@@ -267,88 +245,23 @@ class LaterLoadsTest {
     assertThat(stored("body")).isEqualTo(third);
   }
 
-  @ParameterizedTest
-  @CsvSource({
-    "batch_0017, batch_0018",
-    "1767225600, 1767312000",
-    "260101, 260102",
-    "01-Jan-2026, 02-Jan-2026",
-    "202601/01, 202601/02",
-    "2026-01-01T03:00:00.123Z, 2026-01-02T03:00:00.456Z"
-  })
-  void numberedFoldersWithTheSameKeysKeepTheirOrder(String first, String second) throws Exception {
-    arrive(first + "/a", "{'id': 1, 'body': '7'}");
-    arrive(second + "/a", "{'body': '8', 'id': 2}");
-    loadFolders(first, second);
-    assertThat(stored("id || body")).isEqualTo("17 28");
-  }
-
   @Test
   void numberedFoldersMayLoseAndGainKeys() throws Exception {
     arrive("b10/a", "{'id': 1, 'body': 'a'}");
     arrive("b11/a", "{'body': 'b'}");
     arrive("b12/a", "{'due': '2026-01-02', 'id': 3}");
-    loadFolders("b10", "b11", "b12");
+    loadFolders("b10", "b11");
+    sql.run("INSERT INTO t SELECT * FROM " + call("json", "b12", ", optional_columns => 'body'"));
     assertThat(stored("concat(id, ':', body, ':', due)")).isEqualTo("1:a: 3::2026-01-02 :b:");
   }
 
-  @ParameterizedTest
-  @CsvSource(
-      delimiter = '|',
-      quoteCharacter = '`',
-      textBlock =
-          """
-          json | {'id': 1, 'body': 'a'} | {'id': 2, 'due': '2026-01-02'} | SELECT *
-          csv  | id,body~1,a            | id,due~2,2026-01-02            | SELECT *
-          csv  | id,body~1,a            | id,text~2,b                    | SELECT *
-          csv  | text,id~a,1            | body,id~b,2                    | (amount, body, id) SELECT 0, *
-          """)
-  void aNumberedFoldersNewKeyDoesNotTakeThePlaceOfOneThatItLacks(
-      String format, String first, String second, String select) throws Exception {
-    arrive("b10/a", first);
-    arrive("b11/a", second);
-    for (String folder : List.of("b10", "b11")) {
-      sql.run("INSERT INTO t " + select + " FROM " + call(format, folder, ""));
-    }
-    assertThat(stored("concat(body, ':', due)"))
-        .isEqualTo(second.contains("due") ? "a: :2026-01-02" : "a: b:");
-  }
-
-  @ParameterizedTest
-  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
-  void numberedFoldersFillTheColumnsThatTheirKeysName(int seed) throws Exception {
-    var random = new SplittableRandom(seed);
-    sql.run("DROP TABLE t; CREATE TABLE t (id int, k1 int, k2 int, k3 int, k4 int, k5 int)");
-    for (int id = 1; id <= 5; id++) {
-      int newest = id;
-      arrive(
-          "batch_1" + id + "/a",
-          IntStream.rangeClosed(1, id)
-              .filter(key -> key == newest || random.nextBoolean())
-              .mapToObj(key -> ", 'k%d': %<d".formatted(key))
-              .collect(joining("", "{'id': " + id, "}")));
-      loadFolders("batch_1" + id);
-    }
-    assertThat(sql.rows("SELECT * FROM t WHERE (k1, k2, k3, k4, k5) <> (1, 2, 3, 4, 5)")).isEmpty();
-  }
-
   @Test
-  @KnownBug("Z3501")
   void aNewKeyThatTheTableCallsOtherwiseTakesNoMissingKeysPlace() throws Exception {
     arrive("b10/a", "{'id': 1, 'body': 'a'}");
     arrive("b11/a", "{'id': 2, 'deadline': '2026-01-02'}");
-    loadFolders("b10", "b11");
+    loadFolders("b10");
+    assertFails(sql, "INSERT INTO t SELECT * FROM " + call("json", "b11", ""), "42703");
     assertThat(stored("body")).isEqualTo("a");
-  }
-
-  @Test
-  void aNumberedFolderMayGoBackToAnEarlierHeader() throws Exception {
-    int id = 0;
-    for (String content : List.of("id,body~1,a", "id,due~2,2026-01-02", "id,body~3,c")) {
-      arrive("b1" + ++id + "/a", content);
-      sql.run("INSERT INTO t SELECT * FROM " + call("csv", "b1" + id, ""));
-    }
-    assertThat(stored("body")).isEqualTo("a c");
   }
 
   private void loadFolders(String... folders) throws SQLException {
@@ -687,14 +600,15 @@ class LaterLoadsTest {
   @Test
   void racingLoadsDoNotGiveOnePlaceToTwoNewKeys() throws Exception {
     sql.run("DROP TABLE t; CREATE TABLE t (summary text, id int, a int, b int)");
-    UnaryOperator<String> from = day -> ", * FROM " + call("json", day, "");
+    UnaryOperator<String> from =
+        day -> " AS summary, * FROM " + call("json", day, ", union_by_name => true") + ") n";
     arrive("2026-01-01/f", "{'id': 1, 'b': 2}");
     arrive("2026-01-02/f", "{'id': 2, 'a': 1}");
     cluster.gateway().configure(Map.of("stalled", true));
     sql.run(
-        "SUBMIT JOB slow AS INSERT INTO t SELECT ai_summarize('key ' || id)"
+        "SUBMIT JOB slow AS INSERT INTO t SELECT * FROM (SELECT ai_summarize('key ' || id)"
             + from.apply("2026-01-01"));
-    sql.run("INSERT INTO t SELECT ''" + from.apply("2026-01-02"));
+    sql.run("INSERT INTO t SELECT * FROM (SELECT ''" + from.apply("2026-01-02"));
     cluster.gateway().configure(Map.of("stalled", false));
     sql.run("WAIT FOR JOB slow");
     assertThat(List.of(stored("a"), stored("b"))).containsExactly("1", "2");
@@ -746,16 +660,10 @@ class LaterLoadsTest {
         String statement =
             before(1 + random.nextInt(5), FILTERED.get(random.nextInt(FILTERED.size())))
                 .replace("#", COLUMNS);
-        try {
-          sql.run(statement.replace("@", call(format, "", options)));
-        } catch (SQLException e) {
-          assertThat(format).as(e.getMessage()).isEqualTo("csv");
-          assertThat(e.getMessage()).contains("union_by_name");
-          sql.run(statement.replace("@", call(format, "", united)));
-        }
+        sql.run(statement.replace("@", call(format, "", options)));
       }
     }
-    sql.run(load(COLUMNS, format, united));
+    sql.run(load(COLUMNS, format, options));
     String all = call(format, "", united).replace(", only_new => true", "");
     assertThat(sql.rows("TABLE t ORDER BY id"))
         .hasSize(24)
@@ -783,24 +691,6 @@ class LaterLoadsTest {
         : fields.stream()
             .map(field -> "'" + field.getKey() + "': " + field.getValue())
             .collect(joining(", ", "{", "}"));
-  }
-
-  @Test
-  void anArrayThatWasOnlyFoundDoesNotHideALaterFilesOtherRows() throws Exception {
-    String rows =
-        String.join(
-            ",", Collections.nCopies(20, "{'id': 1, 'body': '" + "x".repeat(1 << 20) + "'}"));
-    String load = load("id", "json", "");
-    arrive("a.json", "{'created': [" + rows + "], 'updated': []}");
-    sql.run(load);
-
-    for (String created : List.of("{'id': 2}", "")) {
-      arrive("b.json", "{'created': [" + created + "], 'updated': [{'id': 3}]}");
-      assertThatThrownBy(() -> sql.run(load)).hasMessageContaining("option records");
-    }
-    arrive("b.json", "{'created': [{'id': 2}], 'updated': []}");
-    sql.run(load);
-    assertThat(stored("id")).isEqualTo("1 ".repeat(20) + "2");
   }
 
   @ParameterizedTest

@@ -44,7 +44,7 @@ class OnlyNewTest {
 
   OnlyNewTest() throws Exception {
     sql.run(
-        "DROP TABLE IF EXISTS t, u; CREATE TABLE t (id int, body text, closed date, path text)");
+        "DROP TABLE IF EXISTS t, u; CREATE TABLE t (id int, body text, closed date, filename text)");
   }
 
   private String load(String statement) {
@@ -71,11 +71,11 @@ class OnlyNewTest {
   @ValueSource(
       strings = {
         "INSERT INTO t SELECT * FROM @",
-        "INSERT INTO t (id, path) SELECT id + 0, filename FROM @ RETURNING id",
+        "INSERT INTO t (id, filename) SELECT id + 0, filename FROM @ RETURNING id",
         "WITH n AS (SELECT id, filename FROM @) INSERT INTO t (id) SELECT id FROM n GROUP BY id",
         "INSERT INTO t (id) SELECT id FROM @ UNION ALL SELECT 0 WHERE false",
         "BEGIN; INSERT INTO t SELECT * FROM @; ROLLBACK; BEGIN; INSERT INTO t SELECT * FROM @; INSERT INTO t SELECT * FROM @; COMMIT",
-        "MERGE INTO t USING @ n ON false WHEN NOT MATCHED THEN INSERT (id, path) VALUES (n.id, filename)"
+        "MERGE INTO t USING @ n ON false WHEN NOT MATCHED THEN INSERT (id, filename) VALUES (n.id, filename)"
       })
   void eachRunLoadsWhatHasArrivedSinceTheLast(String statement) throws Exception {
     sql.run(load(statement));
@@ -115,12 +115,12 @@ class OnlyNewTest {
 
   @Test
   void aNewKeyDoesNotTakeThePlaceOfFilename() throws Exception {
-    sql.run("CREATE TABLE u (id int, path text, note text)");
+    sql.run("CREATE TABLE u (id int, filename text, note text)");
     arrive(1, "{\"id\": 1}");
     sql.run(load("INSERT INTO u SELECT * FROM @"));
     for (int id = 2; id <= 3; id++) {
       arrive(id, "{\"note\": \"new\", \"id\": %d}".formatted(id));
-      assertThat(sql.rows(load("INSERT INTO u SELECT * FROM @ RETURNING path, note")))
+      assertThat(sql.rows(load("INSERT INTO u SELECT * FROM @ RETURNING filename, note")))
           .containsExactly(List.of(drop + "/" + id + ".jsonl", "new"));
     }
   }
@@ -249,12 +249,17 @@ class OnlyNewTest {
   }
 
   @Test
-  void aSmallExportIsUnwrappedAsTheLargeOneBeforeItWas() throws Exception {
+  void anExportOfAnySizeIsUnwrappedOnlyByTheOption() throws Exception {
+    String statement = load("INSERT INTO t SELECT DISTINCT id, left(body, 1) FROM @");
+    String unwrapping = statement.replace("only_new", "records => 'tickets', only_new");
     String row = "{\"id\": 1, \"body\": \"" + "x".repeat(1 << 20) + "\"}";
     arrive(1, "{\"tickets\": [" + String.join(",", Collections.nCopies(20, row)) + "]}");
-    sql.run(load("INSERT INTO t SELECT DISTINCT id FROM @"));
+    assertFails(sql, statement, "54000").hasMessageContaining("option records");
+    sql.run(unwrapping);
+    Files.delete(drop.resolve("1.jsonl"));
     arrive(2, "{\"id\": 0, \"tickets\": [{\"id\": 2}]}");
-    sql.run(load("INSERT INTO t SELECT DISTINCT id FROM @"));
+    assertFails(sql, statement, "22P04").hasMessageContaining("option records");
+    sql.run(unwrapping);
     assertThat(ids("t")).isEqualTo("1 2");
   }
 
@@ -263,7 +268,7 @@ class OnlyNewTest {
     arrive(1);
     sql.run(load("INSERT INTO t SELECT id FROM @"));
     arrive(2, "{\"error\": \"rate limit\"}");
-    assertFails(sql, load("INSERT INTO t SELECT id FROM @"), "42703");
+    assertFails(sql, load("INSERT INTO t SELECT id FROM @"), "22P04");
   }
 
   @Test

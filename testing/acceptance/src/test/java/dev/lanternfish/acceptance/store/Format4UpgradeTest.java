@@ -1,12 +1,16 @@
 package dev.lanternfish.acceptance.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.FakeModelClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -95,6 +99,18 @@ class Format4UpgradeTest extends Format3UpgradeTest {
                 List.of("1", "kind 1", "2020-01-01 10:00:00"),
                 List.of("2", "kind 2", "2020-01-02 10:00:00"));
       }
+    }
+  }
+
+  @Test
+  void aFeedRemembersItsNamesAndWhereAStarPutThem(@TempDir Path drop) throws Exception {
+    Files.writeString(drop.resolve("renamed.json"), "{\"id\": 3, \"type\": \"kind 3\"}");
+    String call = "read_json(%s, only_new => true)".formatted(Sql.literal(drop));
+    try (Sql sql = connect("admin")) {
+      assertThatThrownBy(() -> sql.run("INSERT INTO events SELECT id, kind FROM " + call))
+          .hasMessageContaining("optional_columns => 'kind'");
+      assertThatThrownBy(() -> sql.run("INSERT INTO events (kind, id) SELECT * FROM " + call))
+          .hasMessageContaining("before the upgrade");
     }
   }
 

@@ -1,0 +1,104 @@
+package dev.lanternfish.tables.files;
+
+import static java.util.stream.Collectors.joining;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.ScanSource.Files.Note;
+import dev.lanternfish.tables.text.TextOptions;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+
+/**
+ * Keeps a load from reading a renamed column as NULL. A CSV header, a Parquet schema or a JSON
+ * object may lack a column that the statement reads, or have one that is new to the table, but not
+ * both. Names are as the files write them.
+ */
+final class ExpectedColumns {
+  static final String OPTIONAL = "optional_columns";
+  static final String UNION_BY_NAME = "union_by_name";
+
+  private final List<String> required = new ArrayList<>();
+  private final Set<String> familiar = new HashSet<>();
+  private final Set<String> unconfirmed = new HashSet<>();
+
+  /** The scan must be a statement's only one of its source, so that it has all that is read. */
+  ExpectedColumns(Scan scan, ScanSource.File file) {
+    var source = (ScanSource.Files) scan.source();
+    TextOptions options = FileColumns.options(source);
+    if (!options.flag("only_new", false)) {
+      return;
+    }
+    List<Column> written = FileNaming.written(source);
+    Set<Integer> inPath = PathColumns.values(scan, file, _ -> true).keySet();
+    for (int i = 0; i < written.size(); i++) {
+      Column column = source.columns().get(i);
+      String name = written.get(i).name();
+      if (!source.has(Note.NEW, column)) {
+        familiar.add(name);
+      }
+      if (source.has(Note.UNCONFIRMED, column)) {
+        unconfirmed.add(name);
+      }
+      if (scan.columns().contains(i)
+          && !source.has(Note.IN_PATH, column)
+          && !inPath.contains(i)
+          && !isOptional(name, options)) {
+        required.add(name);
+      }
+    }
+  }
+
+  static boolean isOptional(String name, TextOptions options) {
+    return options.flag(UNION_BY_NAME, false) || options.lists(OPTIONAL, name);
+  }
+
+  /** The columns without which a record needs a {@link #check}. */
+  List<String> required() {
+    return required;
+  }
+
+  /**
+   * @param record what to call it in an error
+   * @param names the record's
+   * @param lacks whether it lacks a column
+   * @param advice another remedy, to end the error with
+   */
+  void check(String record, List<String> names, Predicate<String> lacks, String advice) {
+    List<String> missing = required.stream().filter(lacks).toList();
+    if (missing.isEmpty()) {
+      return;
+    }
+    Optional<String> added = names.stream().filter(name -> !familiar.contains(name)).findFirst();
+    if (added.isEmpty()) {
+      missing = missing.stream().filter(unconfirmed::contains).toList();
+      if (missing.isEmpty()) {
+        return;
+      }
+    }
+    throw new SqlException(
+        SqlState.BAD_COPY_FILE_FORMAT,
+        "%s lacks \"%s\", %s; if it was renamed, read the new name too, and let the old one be NULL with optional_columns => '%s'%s"
+            .formatted(
+                record,
+                missing.getFirst(),
+                added
+                    .map("which the statement reads, and has the new column \"%s\""::formatted)
+                    .orElse("which the statement reads, and no file has had since the upgrade"),
+                missing.stream().map(ExpectedColumns::listed).collect(joining(", ")),
+                advice));
+  }
+
+  /** As it stands in the option, inside a literal. */
+  private static String listed(String name) {
+    return (name.matches(".*[,\"].*") ? '"' + name.replace("\"", "\"\"") + '"' : name)
+        .replace("'", "''");
+  }
+}
