@@ -22,7 +22,10 @@ import java.util.concurrent.ExecutionException;
  */
 final class TestRun {
   private static final String ARCHIVE = "class archive";
-  private static final int CORES_PER_JOB = 2;
+
+  /** A class and its cluster keep about 1.5 cores busy, and the rest is slack for their peaks. */
+  private static final double CORES_PER_JOB = 1.75;
+
   private static final long BYTES_PER_JOB = 6L << 30;
 
   /** Most tests end before the optimizing compiler has earned what it costs. */
@@ -135,6 +138,7 @@ final class TestRun {
   private static int jobsForThisMachine() {
     var machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     long byMemory = machine.getTotalMemorySize() / BYTES_PER_JOB;
-    return Math.clamp(byMemory, 1, Math.max(1, machine.getAvailableProcessors() / CORES_PER_JOB));
+    int byCores = (int) (machine.getAvailableProcessors() / CORES_PER_JOB);
+    return Math.clamp(byMemory, 1, Math.max(1, byCores));
   }
 }
