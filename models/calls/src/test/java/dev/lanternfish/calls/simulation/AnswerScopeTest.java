@@ -31,7 +31,7 @@ class AnswerScopeTest extends Simulated {
   void eachScopeBuysEachTextOnce(int seed) {
     var random = new Random(seed);
     Model.Sharing sharing = SHARINGS.get(seed % SHARINGS.size());
-    gateway.medianSeconds = 2;
+    gateway.medianSeconds = 4;
     List<Run> runs = new ArrayList<>();
     Set<List<String>> bought = new HashSet<>();
     for (int number = 1; number <= 12; number++) {
@@ -47,7 +47,8 @@ class AnswerScopeTest extends Simulated {
       }
       run.texts.forEach(text -> bought.add(List.of(scopeOf(run), text)));
       runs.add(run.start());
-      world.time.run(random.nextInt(4) == 0 ? 30 : 0.3);
+      world.time.run(random.nextInt(4) == 0 ? 30 : 0.5);
+      assertThat(gateway.arrivals).as("nobody waits for another scope").hasSize(bought.size());
     }
 
     runs.forEach(run -> run.finish().assertRight());

@@ -209,6 +209,11 @@ class HiddenRowsTest {
     int kind = seed % (OPEN_CALLS.size() + TELLING_CALLS.size());
     var random = new Random(seed);
     chooseSettings(seed, random);
+    if (seed < OPEN_CALLS.size() + TELLING_CALLS.size()) {
+      // Each view is also read once with every call paid for, which shows its tokens.
+      ana.run(
+          "RESET ALL; SET model_hedging = off; SET progress_interval = 0; SET model_cache = off");
+    }
     if (kind < OPEN_CALLS.size()) {
       String rows = "(SELECT id, name FROM " + pick(HIDINGS, random) + ") v";
       assertThat(sameInAllWorlds(OPEN_CALLS.get(kind).replace("@", rows), "TABLE lent"))
