@@ -18,6 +18,8 @@ Iceberg keeps an id through an update of the row itself. Here an updated row is 
 
 ## Random answers
 
+Superseded by [one key for all random answers](one-key-for-random-answers.md).
+
 Numbering rows in the scan operator covers only calls straight above a scan. So the planner computes the key, from the same origins as a sample, and joins and groups have one too.
 It runs last, since before the calls are placed one call can stand in several nodes. The key therefore follows the plan: it survives a swap of a join's sides, but not a renumbering of the call sites.
 

@@ -1,6 +1,6 @@
 # Z363. A view that its owner makes anew does not share answers with her queries, if another user once made a view of that name
 
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the fix of Z291
 Test: `RenewedAnswersTest.aViewThatWasHandedOverAndIsMadeAgainWithAnotherPromptSharesItsOwnersAnswers`, `RenewedAnswersTest.aViewThatWasHandedOverAndIsMadeAgainWithTheSamePromptSharesItsOwnersAnswers`
 
@@ -13,4 +13,6 @@ words of the arguments. A new view took the name only if it had one of those pro
 prompt, which a developer (a model) found while writing it. And equal texts can come from prompts with different hashes, so such a view paid for all its rows again:
 see [Z491](Z491-remade-view-with-same-texts-pays-again.md). A query's wording does not tell which texts it will ask about.
 
-A fix would look each text up under two keys, which have different owners. That has not been tried.
+Looking each text up under two keys was not tried.
+
+**Fix.** A new view [inherits nothing from a dropped one](../one-key-for-random-answers.md#a-generation-belongs-to-one-view), so it has its own maker's name in its keys. It pays for what only the first user had asked.

@@ -1,7 +1,7 @@
 # Z4200. In a materialized view, files of one name share their random answers
 Status: fixed
 Found by: an independent tester (a model), on the core
-Test: `RandomAnswersOfViewsTest.filesOfOneNameShareNoAnswerAsTheyComeAndGo`, `RandomAnswerKeysTest`
+Test: `RandomAnswersOfViewsTest.filesOfOneNameShareNoAnswerAsTheyComeAndGo`, `EarlierAnswersTest`
 
 A view over 20 files named `customer=N/part-0.parquet` had 5 distinct answers for 100 rows. Other engines' Iceberg tables did the same if their files' names repeated.
 

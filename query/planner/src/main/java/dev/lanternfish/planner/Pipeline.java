@@ -30,6 +30,8 @@ import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.estimate.DropUnreadEstimates;
 import dev.lanternfish.planner.estimate.EstimateSite;
 import dev.lanternfish.planner.estimate.NarrowStrata;
+import dev.lanternfish.planner.keys.EarlierKeys;
+import dev.lanternfish.planner.keys.KeyRandomAnswers;
 import dev.lanternfish.planner.lists.BreakListTies;
 import dev.lanternfish.planner.lists.CollectedLists;
 import dev.lanternfish.planner.lists.SortQuestionLists;
@@ -73,6 +75,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The passes of each phase, in the order in which they run.
@@ -80,8 +83,7 @@ import java.util.function.BiFunction;
  * @param demand what the client wants of the result
  * @param smallRows the most rows that are not worth sharing out among the workers
  * @param candidatesFirst whether LIMITs take the form of {@link CandidatesFirst}
- * @param keepsPlan whether random answers that a job or a view has paid for are found only by the
- *     plan that 0.4.0 made
+ * @param earlierKeys null unless an earlier release may have stored some of the random answers
  */
 record Pipeline(
     StatementContext context,
@@ -89,16 +91,16 @@ record Pipeline(
     Demand demand,
     long smallRows,
     boolean candidatesFirst,
-    boolean keepsPlan) {
+    @Nullable EarlierKeys earlierKeys) {
   private static final Pass PRUNE = withOutputs("NarrowShared.columns", NarrowShared::columns);
   private static final Pass PUSH_DOWN_FILTERS = each("PushDownFilters", PushDownFilters::apply);
 
   Pipeline(StatementContext context, Estimator estimator, Demand demand, long smallRows) {
-    this(context, estimator, demand, smallRows, false, false);
+    this(context, estimator, demand, smallRows, false, null);
   }
 
   Pipeline withCandidatesFirst() {
-    return new Pipeline(context, estimator, demand, smallRows, true, keepsPlan);
+    return new Pipeline(context, estimator, demand, smallRows, true, earlierKeys);
   }
 
   /**
@@ -164,7 +166,7 @@ record Pipeline(
         each("StopRecursions", StopRecursions::apply),
         whole(
             "SpellOutOrder",
-            rel -> SpellOutOrder.apply(rel, new CollectedLists(rel).reachAQuestion(), keepsPlan)),
+            rel -> SpellOutOrder.apply(rel, new CollectedLists(rel).reachAQuestion())),
         each("LowerValues", LowerValues::apply),
         each("LowerSetOperations", LowerSetOperations::apply),
         each("LowerAggregates", LowerAggregates::apply),
@@ -195,6 +197,9 @@ record Pipeline(
         // Filters go down before decorrelation, which copies them with the outer rows.
         PUSH_DOWN_FILTERS,
         whole("CheckRowCounts", CheckRowCounts::apply),
+        withOutputs(
+            "KeyRandomAnswers",
+            (rel, outputs) -> KeyRandomAnswers.apply(rel, outputs, context.workload().job())),
         each("RaiseCostlyExists.laterals", RaiseCostlyExists::laterals),
         withDemand(
             "SubqueryByRow",
@@ -213,7 +218,7 @@ record Pipeline(
         PUSH_DOWN_FILTERS,
         withOutputs("NarrowShared.rowsAndColumns", NarrowShared::rowsAndColumns),
         each("SplitRowMembership", new SplitRowMembership(estimator, smallRows)::apply),
-        each("CompareWithExtremes", new CompareWithExtremes(estimator, keepsPlan)::apply),
+        each("CompareWithExtremes", new CompareWithExtremes(estimator)::apply),
         each("SplitDistinctAggregates", new SplitDistinctAggregates(estimator, smallRows)::apply),
         each("UnmatchedToAnti", UnmatchedToAnti::apply),
         each("RaiseCostlyExists", RaiseCostlyExists::apply),
@@ -252,8 +257,9 @@ record Pipeline(
 
   private List<Pass> pace() {
     return List.of(
-        withDemand("PaceCalls", new PaceCalls(estimator, keepsPlan)::apply),
-        whole("MarkCopiedCalls", MarkCopiedCalls::apply));
+        withDemand("PaceCalls", new PaceCalls(estimator)::apply),
+        whole("MarkCopiedCalls", MarkCopiedCalls::apply),
+        whole("EarlierKeys", rel -> earlierKeys == null ? rel : earlierKeys.addTo(rel)));
   }
 
   /** A shared query gives all its rows, whatever is wanted of the result. */

@@ -1,12 +1,10 @@
 package dev.lanternfish.planner;
 
-import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.algebra.SharedQueries;
-import dev.lanternfish.planner.calls.KeyRandomAnswers;
 import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.explain.CallReport;
@@ -16,7 +14,6 @@ import dev.lanternfish.planner.explain.SiteEstimate;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -89,14 +86,6 @@ public final class PlannedQuery {
   /** Changes the plan as it stood after a phase, and runs the later phases on the result. */
   public PlannedQuery resume(Phase after, UnaryOperator<Rel> decision) {
     return resume.apply(after, decision);
-  }
-
-  /** See {@link KeyRandomAnswers}. */
-  public PlannedQuery withRandomAnswersKeyedByRow(
-      Supplier<Optional<KeyRandomAnswers.EarlierKeys>> earlier) {
-    return plan.callSites().stream().allMatch(CallSite::repeats)
-        ? this
-        : resume(Phase.PACE, rel -> KeyRandomAnswers.apply(rel, earlier.get().orElse(null)));
   }
 
   /** The same plan, which prints the tree of another, whatever is decided about it later. */

@@ -15,7 +15,6 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
-import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.calls.Demand;
 import dev.lanternfish.planner.calls.StoppedByLimits;
 import dev.lanternfish.planner.cost.BlindStatistics;
@@ -30,6 +29,8 @@ import dev.lanternfish.planner.explain.InputSample;
 import dev.lanternfish.planner.explain.PlanText;
 import dev.lanternfish.planner.explain.SiteEstimate;
 import dev.lanternfish.planner.explain.UnstoppedSites;
+import dev.lanternfish.planner.keys.EarlierKeys;
+import dev.lanternfish.planner.keys.EarlierViewKeys;
 import dev.lanternfish.planner.physical.Annotations;
 import dev.lanternfish.planner.physical.PhysicalPlanner;
 import dev.lanternfish.planner.rewrite.PruneUnused;
@@ -69,16 +70,16 @@ public final class Planner {
 
   private final Environment environment;
   private final long smallRows;
-  private final boolean earlierJob;
+  private final @Nullable EarlierKeys earlierKeys;
 
   public Planner(Environment environment) {
-    this(environment, SMALL_TABLE_ROWS, false);
+    this(environment, SMALL_TABLE_ROWS, null);
   }
 
-  private Planner(Environment environment, long smallRows, boolean earlierJob) {
+  private Planner(Environment environment, long smallRows, @Nullable EarlierKeys earlierKeys) {
     this.environment = environment;
     this.smallRows = smallRows;
-    this.earlierJob = earlierJob;
+    this.earlierKeys = earlierKeys;
   }
 
   public Estimator estimator() {
@@ -87,12 +88,12 @@ public final class Planner {
 
   /** Takes the most rows that are not worth sharing out among the workers. */
   public Planner withSmallTables(long rows) {
-    return new Planner(environment, rows, earlierJob);
+    return new Planner(environment, rows, earlierKeys);
   }
 
-  /** Takes whether it plans a job that an earlier release may have started. */
-  public Planner forEarlierJob(boolean earlier) {
-    return new Planner(environment, smallRows, earlier);
+  /** Its plans also look for random answers under these keys, unless they are null. */
+  public Planner withEarlierKeys(@Nullable EarlierKeys keys) {
+    return new Planner(environment, smallRows, keys);
   }
 
   /**
@@ -111,12 +112,7 @@ public final class Planner {
                 named,
                 target,
                 new Pipeline(
-                    context,
-                    new Estimator(statistics),
-                    demand,
-                    smallRows,
-                    false,
-                    keepsPlan(named)));
+                    context, new Estimator(statistics), demand, smallRows, false, earlierKeys));
     return SecretViews.areIn(named)
         ? planWith
             .apply(new BlindStatistics(environment))
@@ -124,31 +120,13 @@ public final class Planner {
         : planWith.apply(environment);
   }
 
-  /** See {@link Pipeline#keepsPlan}. */
-  private boolean keepsPlan(Query query) {
-    return SharedQueries.relations(query.rel()).stream()
-        .flatMap(rel -> Rels.allNodes(rel).stream())
-        .flatMap(
-            node ->
-                Stream.concat(
-                    Rels.terms(node).stream(),
-                    Rels.subqueries(node).stream().map(Term.Subquery::value)))
-        .anyMatch(
-            term ->
-                Terms.anyPart(
-                    term,
-                    part ->
-                        part instanceof Term.ModelAnswer call
-                            && !call.model().reuseAnswers()
-                            && (earlierJob || call.model().common() != null)));
-  }
-
   /** Takes the form that lets the query's LIMITs stop more calls. */
   private PlannedQuery planForLimits(
       Query named, @Nullable WriteTarget target, Pipeline streaming) {
     List<Query> streamed = streaming.finish(List.of(named));
     var stopped = new StoppedByLimits(streamed.getLast().rel(), streaming.estimator());
-    if (!streaming.keepsPlan() && !stopped.keepsThePromise()) {
+    // Earlier releases kept a view's random answers out of trials.
+    if (!(earlierKeys instanceof EarlierViewKeys) && !stopped.keepsThePromise()) {
       Pipeline trying = streaming.withCandidatesFirst();
       List<Query> tried = trying.finish(List.of(named));
       if (stopped.isBetteredBy(tried.getLast().rel())) {

@@ -3,8 +3,6 @@ package dev.lanternfish.planner;
 import static dev.lanternfish.planner.Quillfield.explain;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.core.model.CallSite;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -157,17 +155,5 @@ class PlanShapeTest {
                 .filter(line -> line.contains("Window row_number()")))
         .isNotEmpty()
         .allMatch(line -> line.contains("order by body"));
-  }
-
-  @Test
-  @KnownBug("Z3801")
-  void aJobsSearchUnderALimitKeysItsRandomAnswersByRow() {
-    assertThat(
-            Quillfield.planJob(
-                    "SELECT name FROM customers WHERE EXISTS (SELECT FROM tickets WHERE customer = customer_id AND ai_filter(body, 'Is it?', model => 'warm')) ORDER BY customer_id LIMIT 700")
-                .plan()
-                .callSites())
-        .isNotEmpty()
-        .allMatch(CallSite::keyedByRow);
   }
 }

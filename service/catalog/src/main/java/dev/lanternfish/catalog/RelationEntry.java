@@ -87,8 +87,7 @@ public record RelationEntry(
    * @param unfilled whether that was WITH NO DATA, which earlier releases did not record
    * @param asker whose name is in the keys of its answers: that of its first refresh with data
    * @param reuse that of its last refresh, if that is known
-   * @param knownByName null if 0.4.0 or an earlier release made its last refresh with data, or it
-   *     has had none
+   * @param earlierKeys null unless it may have random answers that an earlier release stored
    */
   public record Materialized(
       View query,
@@ -97,20 +96,29 @@ public record RelationEntry(
       boolean unfilled,
       @Nullable String asker,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AnswerReuse reuse,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable FilesKnownByName knownByName) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EarlierKeys earlierKeys) {
     public Materialized refreshed(
-        String key,
-        boolean withData,
-        String by,
-        AnswerReuse found,
-        @Nullable FilesKnownByName files) {
-      return new Materialized(query, answers, key, !withData, withData ? by : asker, found, files);
+        String key, boolean withData, String by, AnswerReuse found, @Nullable EarlierKeys left) {
+      return new Materialized(query, answers, key, !withData, withData ? by : asker, found, left);
+    }
+
+    /** The same view, with none of its answers. */
+    public Materialized withGeneration(long fresh) {
+      return new Materialized(query, fresh, pieces, unfilled, null, reuse, null);
     }
 
     Materialized withQuery(View changed) {
-      return new Materialized(changed, answers, pieces, unfilled, asker, reuse, knownByName);
+      return new Materialized(changed, answers, pieces, unfilled, asker, reuse, earlierKeys);
     }
   }
+
+  /**
+   * How an earlier release keyed a view's random answers.
+   *
+   * @param format that of the release, 3 or 4
+   * @param knownByName for format 3, null unless 0.5.0 has refreshed the view
+   */
+  public record EarlierKeys(int format, @Nullable FilesKnownByName knownByName) {}
 
   /**
    * The outside files whose rows keep the keys that 0.4.0 gave their random answers, which leave
@@ -119,10 +127,7 @@ public record RelationEntry(
    * @param paths a hash of each one's
    * @param until when that release last read them, in microseconds
    */
-  public record FilesKnownByName(List<Long> paths, long until) {
-    /** For a view that has no key of that release at all. */
-    public static final FilesKnownByName NONE = new FilesKnownByName(List.of(), 0);
-  }
+  public record FilesKnownByName(List<Long> paths, long until) {}
 
   /** When a materialized view that computes the same rows again is sure to pay nothing. */
   public enum AnswerReuse {

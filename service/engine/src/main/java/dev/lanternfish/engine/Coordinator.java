@@ -40,7 +40,7 @@ import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StagedGenerations;
-import dev.lanternfish.engine.query.ViewFiles;
+import dev.lanternfish.engine.query.ViewGenerations;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.engine.session.Sessions;
 import dev.lanternfish.engine.system.BuiltInCatalog;
@@ -368,7 +368,7 @@ public final class Coordinator implements Backend, AutoCloseable {
 
   private void collectProxies() {
     new ProxyStore(services.storage().store())
-        .collect(services.catalog(), ViewFiles::keptByViews, Instant.MIN);
+        .collect(services.catalog(), ViewGenerations::keptByViews, Instant.MIN);
   }
 
   private void tidyRecords() {

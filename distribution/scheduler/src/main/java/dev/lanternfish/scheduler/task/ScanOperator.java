@@ -7,7 +7,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.SourceOperator;
-import dev.lanternfish.exec.call.RowKeys;
+import dev.lanternfish.exec.call.EarlierRowKeys;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.memory.TaskMemory;
 import dev.lanternfish.expr.PageProcessor;
@@ -43,7 +43,7 @@ final class ScanOperator implements SourceOperator {
   private final Consumer<Page> onOutput;
   private final RowFilters filters;
   private final PageProcessor processor;
-  private final @Nullable RowKeys rowKeys;
+  private final @Nullable EarlierRowKeys earlierKeys;
   private final ScanCounts.Meter meter;
   private final Runnable onClose;
   private final TaskMemory taskMemory;
@@ -77,11 +77,11 @@ final class ScanOperator implements SourceOperator {
       Consumer<Page> onOutput,
       RowFilters filters,
       PageProcessor processor,
-      @Nullable RowKeys rowKeys,
+      @Nullable EarlierRowKeys earlierKeys,
       ScanCounts.Meter meter,
       Runnable onClose) {
     this.onClose = onClose;
-    this.rowKeys = rowKeys;
+    this.earlierKeys = earlierKeys;
     this.splits = splits;
     this.open = open;
     this.onOutput = onOutput;
@@ -135,7 +135,7 @@ final class ScanOperator implements SourceOperator {
     if (page != null) {
       onOutput.accept(page);
     }
-    return page == null || rowKeys == null ? page : rowKeys.append(page);
+    return page == null || earlierKeys == null ? page : earlierKeys.append(page);
   }
 
   /** A large reader may have met a full heap only because others had yet to give way to it. */
@@ -205,8 +205,8 @@ final class ScanOperator implements SourceOperator {
         reader = new SplitReader(open.apply(split));
         reader.reportMemory(this::hold);
         splitRows = split.rows();
-        if (rowKeys != null) {
-          rowKeys.startPart(split.file().uri(), split.start());
+        if (earlierKeys != null) {
+          earlierKeys.startPart(split.file().uri(), split.start());
         }
       }
     }

@@ -10,7 +10,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.Operator;
 import dev.lanternfish.exec.OperatorContext;
 import dev.lanternfish.exec.TaskContext;
-import dev.lanternfish.exec.call.RowKeys;
+import dev.lanternfish.exec.call.EarlierRowKeys;
 import dev.lanternfish.exec.driver.Pipeline;
 import dev.lanternfish.exec.exchange.BatchingSink;
 import dev.lanternfish.exec.exchange.ExchangeSink;
@@ -107,7 +107,7 @@ final class TaskEdges implements OperatorPlanner {
   private Pipeline scan(Scan scan, Transform transform, PlanNode node, TaskPlanner planner) {
     // A row's key counts the rows before it, so none may be dropped by chance.
     List<ScanFilter> filters =
-        RowKeys.areWanted(spec.fragment(), node) ? List.of() : planner.scanFilters();
+        EarlierRowKeys.areWanted(spec.fragment(), node) ? List.of() : planner.scanFilters();
     Supplier<CompletableFuture<Scan>> narrowed =
         Suppliers.memoize(() -> NarrowedScan.of(scan, filters, this::announce));
     int drivers = Math.min(planner.drivers(), spec.size().scanDrivers());
@@ -117,7 +117,7 @@ final class TaskEdges implements OperatorPlanner {
     boolean mayNarrow =
         spec.piece() == null
             && scan.source() instanceof ScanSource.Table
-            && !RowKeys.areWanted(spec.fragment(), node);
+            && !EarlierRowKeys.areWanted(spec.fragment(), node);
     List<BestSoFar> best =
         spec.fragment()
             .root()
@@ -185,7 +185,7 @@ final class TaskEdges implements OperatorPlanner {
       Transform transform,
       PlanNode node,
       ScanCounts counts) {
-    boolean keyed = RowKeys.areWanted(spec.fragment(), node);
+    boolean keyed = EarlierRowKeys.areWanted(spec.fragment(), node);
     return new Pipeline(drivers)
         .then(
             readerBytes,
@@ -198,7 +198,8 @@ final class TaskEdges implements OperatorPlanner {
                     new RowFilters(filters),
                     transform.compile(context.statement()),
                     keyed
-                        ? new RowKeys(spec.fragment().id(), site.node().storage()::lastingName)
+                        ? new EarlierRowKeys(
+                            spec.fragment().id(), site.node().storage()::lastingName)
                         : null,
                     counts.newMeter(),
                     countScan()));

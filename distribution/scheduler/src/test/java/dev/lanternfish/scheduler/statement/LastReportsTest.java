@@ -22,6 +22,7 @@ import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.model.RowKey;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.fakecluster.FakeCluster;
@@ -214,7 +215,7 @@ class LastReportsTest {
       CallPages.Listener<R> listener, Supplier<CompletableFuture<Answer>> ask) {
     return new CallPages<>() {
       @Override
-      public OpenCall add(R row, List<Object> arguments, long draw) {
+      public OpenCall add(R row, List<Object> arguments, RowKey key) {
         ask.get().thenAccept(answer -> listener.answered(List.of(row), List.of(answer)));
         return OpenCall.ENDED;
       }

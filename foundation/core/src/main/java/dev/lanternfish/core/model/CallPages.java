@@ -32,9 +32,9 @@ public interface CallPages<R> {
   /**
    * @param arguments none null, and of the function's parameter types, except that a first argument
    *     of type text is a Slice of UTF-8 that never changes. A part of a larger array is copied.
-   * @param draw tells apart rows with equal arguments when the temperature is above 0
+   * @param key tells apart the random answers of rows with equal arguments
    */
-  OpenCall add(R row, List<Object> arguments, long draw);
+  OpenCall add(R row, List<Object> arguments, RowKey key);
 
   /** Sends the calls that have been added, if there are any. */
   void send();

@@ -174,6 +174,11 @@ public record Model(
     return pool.routes().stream().skip(1).filter(Route::fallback).findAny().orElse(null);
   }
 
+  /** Whether its answers are those that a materialized view keeps. */
+  public boolean isOfView() {
+    return common != null;
+  }
+
   /** The same model, which also keeps its answers in a cache of their own. */
   public Model keepingIn(Cache own) {
     return with(pool, own, new Cache(cacheGeneration, cacheTtl));

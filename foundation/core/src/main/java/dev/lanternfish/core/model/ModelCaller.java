@@ -1,5 +1,7 @@
 package dev.lanternfish.core.model;
 
+import com.google.common.primitives.Longs;
+import io.airlift.slice.Slices;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -7,9 +9,12 @@ import java.util.concurrent.CompletableFuture;
 public interface ModelCaller extends AutoCloseable {
   <R> CallPages<R> open(CallSite site, CallPages.Listener<R> listener);
 
-  /** Asks about one row, as {@link CallPages#add} does. */
-  default CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long draw) {
-    return SingleCall.send(single -> open(site, single), arguments, draw);
+  /** Asks about one row, as {@link CallPages#add} does. Its number is its key. */
+  default CompletableFuture<Answer> ask(CallSite site, List<Object> arguments, long row) {
+    return SingleCall.send(
+        single -> open(site, single),
+        arguments,
+        new RowKey(Slices.wrappedBuffer(Longs.toByteArray(row)), null));
   }
 
   /** Counts rows that needed no ask. */

@@ -13,10 +13,10 @@ public final class SingleCall extends CompletableFuture<Answer>
   private SingleCall() {}
 
   public static SingleCall send(
-      Function<SingleCall, CallPages<SingleCall>> open, List<Object> arguments, long draw) {
+      Function<SingleCall, CallPages<SingleCall>> open, List<Object> arguments, RowKey key) {
     var single = new SingleCall();
     CallPages<SingleCall> pages = open.apply(single);
-    single.call = pages.add(single, arguments, draw);
+    single.call = pages.add(single, arguments, key);
     pages.send();
     return single;
   }

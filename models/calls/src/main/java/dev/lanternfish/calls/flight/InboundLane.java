@@ -151,6 +151,13 @@ final class InboundLane implements AskPage.Lane {
   /** Has the ask join the flight of its key, if there is room. */
   @Override
   public void pursue(int askId, CallKey key, @Nullable Slice text) {
+    pursue(askId, key, text, null);
+  }
+
+  /**
+   * @param offer null unless the ask is a {@link Frame.Offer} of this
+   */
+  void pursue(int askId, CallKey key, @Nullable Slice text, @Nullable Result offer) {
     Flight flight = flights.byKey.get(key);
     Slice needed = flight != null && flight.text() != null ? null : text;
     long overhead = nextAskBytes() + (flight == null ? Flight.BYTES : 0);
@@ -177,13 +184,13 @@ final class InboundLane implements AskPage.Lane {
     outcomes(own);
     Ask ask = new Ask(askId, own.share(), OutcomeKey.of(key, prompt.question().size()));
     asks.put(askId, ask);
-    ask.interest = PurchaseCheck.join(flight, own, prompt, ask);
+    ask.interest = PurchaseCheck.join(flight, own, prompt, ask, offer);
   }
 
   @CanIgnoreReturnValue
   private @Nullable OutcomeTable outcomes(OwnedSite own) {
     if (outcomes == null || outcomes.isClosed()) {
-      outcomes = own.answers().table(epoch, callSite);
+      outcomes = own.answers().table(epoch);
     }
     return outcomes;
   }

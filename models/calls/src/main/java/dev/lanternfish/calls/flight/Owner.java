@@ -23,6 +23,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Deferral;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Link;
 import io.airlift.slice.Slice;
 import java.util.HashMap;
@@ -30,8 +31,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -149,8 +150,11 @@ public final class Owner {
   private void receive(AskerLink link, Frame.ToOwner frame) {
     switch (frame) {
       case Frame.Ask(int lane, int id, CallKey key, Slice text) ->
-          ask(link.lane(lane), id, key, text);
-      case Frame.Peek(int lane, int id, CallKey key) -> ask(link.lane(lane), id, key, null);
+          take(link.lane(lane), (to, site) -> to.ask(site, id, key, text));
+      case Frame.Peek(int lane, int id, CallKey key) ->
+          take(link.lane(lane), (to, site) -> to.ask(site, id, key, null));
+      case Frame.Offer(int lane, int id, CallKey key, Result result) ->
+          take(link.lane(lane), (to, _) -> to.pursue(id, key, null, result));
       case Frame.Open open ->
           link.lanes.put(open.lane(), new InboundLane(open, link, flights, loop, flusher));
       case Frame.Options(int lane, Question question) -> link.lane(lane).use(question);
@@ -172,13 +176,13 @@ public final class Owner {
     }
   }
 
-  private void ask(InboundLane lane, int id, CallKey key, @Nullable Slice text) {
+  private void take(InboundLane lane, BiConsumer<InboundLane, OwnedSite> ask) {
     try {
       if (lane.site() == null) {
         statements.computeIfAbsent(lane.statement, this::admit).attach(lane);
       }
       if (lane.site() instanceof OwnedSite site) {
-        lane.ask(site, id, key, text);
+        ask.accept(lane, site);
       }
     } catch (RuntimeException e) {
       // The link carries other statements too, and must stay open.

@@ -28,22 +28,27 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
   private final OwnedSite site;
   private final Flight.Interest call;
 
+  /** Null unless the first ask is a {@link Frame.Offer} of this. */
+  private final @Nullable Result offer;
+
   /** As its look-up began, which may miss an answer that this one stores meanwhile. */
   private @Nullable Flight twin;
 
-  private PurchaseCheck(Flight flight, OwnedSite site, Prompt prompt) {
+  private PurchaseCheck(Flight flight, OwnedSite site, Prompt prompt, @Nullable Result offer) {
+    this.offer = offer;
     this.flight = flight;
     this.site = site;
     call = flight.add(site, prompt, this);
   }
 
   /** Adds an ask to a flight. The site's first starts a check. */
-  static Flight.Interest join(Flight flight, OwnedSite site, Prompt prompt, Waiter waiter) {
+  static Flight.Interest join(
+      Flight flight, OwnedSite site, Prompt prompt, Waiter waiter, @Nullable Result offer) {
     if (flight.interestOf(site, prompt) instanceof Flight.Interest earlier) {
       earlier.add(waiter);
       return earlier;
     }
-    var check = new PurchaseCheck(flight, site, prompt);
+    var check = new PurchaseCheck(flight, site, prompt, offer);
     check.call.add(waiter);
     check.lookUp(site.queue().backlog());
     return check.call;
@@ -66,6 +71,16 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
 
   @Override
   public void found(Result result, Frame.Source source) {
+    if (offer instanceof Result.Value && result instanceof Result.Failure) {
+      // Under model_cache = 'only', a search that misses ends with a failure.
+      missed(null);
+    } else {
+      // A look under an earlier key is no hit. The offer that follows it is.
+      end(result, offer instanceof Result.Failure ? Frame.Source.PAID : source);
+    }
+  }
+
+  private void end(Result result, Frame.Source source) {
     if (call.state() == Call.State.NEW) {
       if (result instanceof Result.Value) {
         site.queue().foundValue(call.prompt().question(), source);
@@ -102,6 +117,12 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
     Texts.Text text = flight.text();
     if (flight.value() instanceof Result.Value value) {
       call.deliver(value, Frame.Source.SHARED);
+    } else if (offer instanceof Result.Value value) {
+      site.answers()
+          .copy(flight.key(), call.prompt().question(), site.precedent(), value, flight.replaced);
+      end(value, Frame.Source.CACHED);
+    } else if (offer != null) {
+      end(offer, Frame.Source.PAID);
     } else if (text == null) {
       call.giveBack();
     } else if (twin != null && twin.value() != null) {

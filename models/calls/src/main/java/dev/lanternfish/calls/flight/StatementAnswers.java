@@ -12,7 +12,6 @@ import dev.lanternfish.calls.request.Call;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.ShardAssignment;
-import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Question;
@@ -89,11 +88,8 @@ final class StatementAnswers {
         && (model.reuseAnswers() || model.common() != null);
   }
 
-  /** Null for a random answer, whose key no other row has, unless its own row may ask again. */
-  @Nullable OutcomeTable table(long epoch, CallSite site) {
-    return model.reuseAnswers() || site.revisited()
-        ? services.homes().table(statement, epoch, own.namespace)
-        : null;
+  OutcomeTable table(long epoch) {
+    return services.homes().table(statement, epoch, own.namespace);
   }
 
   /**
@@ -139,7 +135,7 @@ final class StatementAnswers {
     }
   }
 
-  /** Gives a view an answer from the common namespace. */
+  /** Gives a view an answer from the common namespace, or from an earlier key. */
   void copy(
       CallKey key, Question question, Precedent precedent, Result.Value value, Replaced replaced) {
     own.putAnswer(key, value, 0, services.loop().epochMillis(), replaced);

@@ -3,13 +3,13 @@ package dev.lanternfish.calls.route;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.input.Input;
-import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.attachment.RowInput;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.RowKey;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import java.util.ArrayDeque;
@@ -72,13 +72,13 @@ final class AttachmentPages<R> implements CallPages<R> {
   }
 
   @Override
-  public OpenCall add(R row, List<Object> arguments, long draw) {
+  public OpenCall add(R row, List<Object> arguments, RowKey rowKey) {
     Slice input = (Slice) arguments.getFirst();
     if (!RowInput.hasAttachments(input)) {
-      return plain.add(row, arguments, draw);
+      return plain.add(row, arguments, rowKey);
     }
     try {
-      page.add(new Row(row, site.keys(arguments), texts.keep(input), draw));
+      page.add(new Row(row, site.keys(arguments), texts.keep(input), rowKey));
       return page.getLast();
     } catch (SqlException e) {
       listener.failed(e);
@@ -183,21 +183,21 @@ final class AttachmentPages<R> implements CallPages<R> {
     private final R row;
     private final KeyMaker keys;
     private final Texts.Text encoded;
-    private final long draw;
+    private final RowKey rowKey;
     private OpenCall call = OpenCall.ENDED;
     private boolean urgent;
 
     /** Null until it has been asked about under that key. */
-    private @Nullable CallKey byContent;
+    private KeyMaker.@Nullable Keys byContent;
 
     /** The failure that it met under that key. */
     private @Nullable Answer changed;
 
-    Row(R row, KeyMaker keys, Texts.Text encoded, long draw) {
+    Row(R row, KeyMaker keys, Texts.Text encoded, RowKey rowKey) {
       this.row = row;
       this.keys = keys;
       this.encoded = encoded;
-      this.draw = draw;
+      this.rowKey = rowKey;
     }
 
     /** Any thread. It fails if the row has ended meanwhile. */
@@ -206,9 +206,9 @@ final class AttachmentPages<R> implements CallPages<R> {
     }
 
     void ask(Input input) {
-      CallKey content =
+      KeyMaker.Keys content =
           input instanceof Input.Usable usable
-              ? keys.key(BY_CONTENT, usable.identity(), draw)
+              ? keys.keysOf(BY_CONTENT, usable.identity(), rowKey)
               : null;
       if (byContent != null && !byContent.equals(content)) {
         end();
@@ -216,10 +216,10 @@ final class AttachmentPages<R> implements CallPages<R> {
         return;
       }
       Slice sent = input.encode();
-      CallKey key =
+      KeyMaker.Keys key =
           content != null && byContent == null
               ? content
-              : keys.key(BY_SOURCE, content == null ? encoded.read() : sent.getBytes(), draw);
+              : keys.keysOf(BY_SOURCE, content == null ? encoded.read() : sent.getBytes(), rowKey);
       byContent = content;
       call = inspected.add(this, keys, key, sent);
       inspected.send();

@@ -3,6 +3,7 @@ package dev.lanternfish.calls.route;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallPages;
+import dev.lanternfish.core.model.RowKey;
 import dev.lanternfish.core.model.SingleCall;
 import io.airlift.slice.Slice;
 import java.util.ArrayList;
@@ -29,15 +30,15 @@ final class GroupPages<R> implements CallPages<R> {
   }
 
   @Override
-  public OpenCall add(R row, List<Object> arguments, long draw) {
+  public OpenCall add(R row, List<Object> arguments, RowKey key) {
     try {
       KeyMaker keys = site.keys(arguments);
       if (arguments.getFirst() instanceof Slice text) {
         return keys.question.splits()
-            ? reduce(row, List.of(text.toStringUtf8()), keys.options, draw)
-            : plain.add(row, arguments, draw);
+            ? reduce(row, List.of(text.toStringUtf8()), keys.options, key)
+            : plain.add(row, arguments, key);
       }
-      return reduce(row, (List<?>) arguments.getFirst(), keys.options, draw);
+      return reduce(row, (List<?>) arguments.getFirst(), keys.options, key);
     } catch (SqlException e) {
       listener.failed(e);
       return OpenCall.ENDED;
@@ -49,14 +50,14 @@ final class GroupPages<R> implements CallPages<R> {
     plain.send();
   }
 
-  private OpenCall reduce(R row, List<?> group, List<Object> options, long draw) {
+  private OpenCall reduce(R row, List<?> group, List<Object> options, RowKey key) {
     CompletableFuture<Answer> result =
         GroupReduction.start(
             group,
             part -> {
               List<Object> arguments = new ArrayList<>(options);
               arguments.addFirst(part);
-              return SingleCall.send(parts, arguments, draw);
+              return SingleCall.send(parts, arguments, key);
             });
     result.whenComplete(
         (answer, error) -> {

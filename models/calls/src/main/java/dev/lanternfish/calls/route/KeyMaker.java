@@ -10,6 +10,7 @@ import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.model.RowKey;
 import dev.lanternfish.core.statement.StatementContext;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
@@ -18,25 +19,51 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** A call site with its arguments besides the text. It turns texts into keys. */
 final class KeyMaker {
+  private static final byte[] NO_BYTES = {};
   private static final ThreadLocal<MessageDigest> SHA_256 =
       ThreadLocal.withInitial(KeyMaker::sha256);
+
+  /**
+   * @param earlier null unless an earlier release may have stored the answer, under this
+   */
+  record Keys(CallKey current, @Nullable CallKey earlier) {}
 
   final List<Object> options;
   final Question question;
   private final byte[] digest;
-  private final boolean sampled;
+  private final boolean random;
+
+  /** Null unless the site has earlier keys, which have this in place of the digest. */
+  private final byte @Nullable [] earlierDigest;
+
   private final CacheNamespace namespace;
   private final long salt;
 
   KeyMaker(StatementContext statement, CallSite site, List<Object> options) {
     this.options = options;
     question = site.function().question(options);
-    sampled = !site.model().reuseAnswers();
+    random = site.isRandom();
     namespace = CacheNamespace.of(site.model());
     salt = CacheNamespace.salt(site.model());
+    String earlierScope = site.id() + " " + (site.model().isOfView() ? "by row" : statement.id());
+    earlierDigest =
+        site.earlierKeys() ? hashOfQuestion(site).digest(earlierScope.getBytes(UTF_8)) : null;
+    MessageDigest hash = hashOfQuestion(site);
+    if (random) {
+      // A view's namespace holds no other statement's answers.
+      hash.update(
+          ("random " + (site.model().isOfView() ? "view" : statement.id())).getBytes(UTF_8));
+    } else {
+      hash.update(AnswerScope.of(site.model(), statement));
+    }
+    digest = hash.digest();
+  }
+
+  private MessageDigest hashOfQuestion(CallSite site) {
     MessageDigest hash = SHA_256.get();
     hash.update(Longs.toByteArray(salt));
     hash.update(AnswerIdentity.of(site.model(), question));
@@ -44,14 +71,7 @@ final class KeyMaker {
       // Answers whose packs passed a looser check would break this site's promise.
       hash.update(("within " + site.packingTolerance()).getBytes(UTF_8));
     }
-    if (sampled) {
-      hash.update(
-          (site.id() + " " + (site.outlastsStatement() ? "by row" : statement.id()))
-              .getBytes(UTF_8));
-    } else {
-      hash.update(AnswerScope.of(site.model(), statement));
-    }
-    digest = hash.digest();
+    return hash;
   }
 
   /** Whether its options are these arguments after the first. */
@@ -64,22 +84,28 @@ final class KeyMaker {
   }
 
   /** A random answer belongs to one row of one statement or view, where a replay finds it again. */
-  CallKey key(Slice text, long draw) {
-    return key(SHA_256.get(), text, draw);
+  Keys keysOf(Slice text, RowKey row) {
+    return keysOf(NO_BYTES, text, row);
   }
 
   /** For an input that is no text. Each kind has keys of its own, which no text can have. */
-  CallKey key(String kind, byte[] identity, long draw) {
-    MessageDigest hash = SHA_256.get();
-    hash.update(kind.getBytes(UTF_8));
-    return key(hash, Slices.wrappedBuffer(identity), draw);
+  Keys keysOf(String kind, byte[] identity, RowKey row) {
+    return keysOf(kind.getBytes(UTF_8), Slices.wrappedBuffer(identity), row);
   }
 
-  private CallKey key(MessageDigest hash, Slice text, long draw) {
-    hash.update(digest);
-    if (sampled) {
-      hash.update(Longs.toByteArray(draw));
-    }
+  private Keys keysOf(byte[] kind, Slice input, RowKey row) {
+    return new Keys(
+        key(kind, digest, random ? row.digest().getBytes() : NO_BYTES, input),
+        earlierDigest != null && row.earlier() instanceof Long earlier
+            ? key(kind, earlierDigest, Longs.toByteArray(earlier), input)
+            : null);
+  }
+
+  private CallKey key(byte[] kind, byte[] ofQuestion, byte[] ofRow, Slice text) {
+    MessageDigest hash = SHA_256.get();
+    hash.update(kind);
+    hash.update(ofQuestion);
+    hash.update(ofRow);
     hash.update(text.byteArray(), text.byteArrayOffset(), text.length());
     return namespace.turn(CallKey.read(ByteBuffer.wrap(hash.digest())), salt);
   }

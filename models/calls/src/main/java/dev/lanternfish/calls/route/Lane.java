@@ -4,6 +4,7 @@ import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Peer;
 import io.airlift.slice.Slices;
 import java.util.ArrayDeque;
@@ -127,19 +128,25 @@ final class Lane implements PendingCall.Place {
     call.place = this;
     call.id = ++lastId;
     sent.put(call.id, call);
-    boolean peek = client.isReplaying() && !call.returned;
+    boolean peek = call.offer != null || (client.isReplaying() && !call.returned);
     try {
-      wire.write(
-          peek
-              ? new Frame.Peek(id, call.id, call.key)
-              : new Frame.Ask(id, call.id, call.key, Slices.wrappedBuffer(call.text.read())));
+      if (call.offer instanceof Result offered) {
+        wire.write(new Frame.Offer(id, call.id, call.key, offered));
+      } else if (peek) {
+        wire.write(new Frame.Peek(id, call.id, call.key));
+      } else {
+        wire.write(new Frame.Ask(id, call.id, call.key, Slices.wrappedBuffer(call.text.read())));
+      }
       if (call.urgent) {
         wire.write(new Frame.Hedge(id, call.id));
       }
     } catch (SqlException diskFailed) {
       client.fail(diskFailed);
     }
-    return FRAME_BYTES + questionBytes + (peek ? 0 : call.text.length());
+    return FRAME_BYTES
+        + questionBytes
+        + (call.offer instanceof Result.Value(byte[] value) ? value.length : 0)
+        + (peek ? 0 : call.text.length());
   }
 
   @Override

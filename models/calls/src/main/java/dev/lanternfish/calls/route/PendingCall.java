@@ -1,9 +1,11 @@
 package dev.lanternfish.calls.route;
 
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.gateway.provider.Result;
 import org.jspecify.annotations.Nullable;
 
 /** One row's wait for an answer. It keeps the text, in case another owner must be asked. */
@@ -15,11 +17,19 @@ abstract class PendingCall {
     void hedge(PendingCall call);
   }
 
+  private static final Result NOT_FOUND = new Result.Failure(Answer.Reason.NOT_STORED, "");
+
   final KeyMaker keys;
-  final CallKey key;
   final Texts.Text text;
+  private final CallKey current;
 
   // Only the loop touches the rest.
+  /** The key that it asks under now. */
+  CallKey key;
+
+  /** Null unless it is to be sent as a {@link Frame.Offer} of this. */
+  @Nullable Result offer;
+
   @Nullable Place place;
   int id;
   boolean ended;
@@ -28,10 +38,24 @@ abstract class PendingCall {
   /** Once an owner has given it back, it always takes its text along. */
   boolean returned;
 
-  PendingCall(KeyMaker keys, CallKey key, Texts.Text text) {
+  PendingCall(KeyMaker keys, KeyMaker.Keys both, Texts.Text text) {
     this.keys = keys;
-    this.key = key;
     this.text = text;
+    current = both.current();
+    key = both.earlier() == null ? current : both.earlier();
+    offer = both.earlier() == null ? null : NOT_FOUND;
+  }
+
+  /** Whether it is looking under the key of an earlier release. */
+  boolean seeksEarlierAnswer() {
+    return !key.equals(current);
+  }
+
+  /** Goes on to today's key, and offers there the answer that the earlier one had, if any. */
+  void foundEarlier(Result result) {
+    key = current;
+    offer = result instanceof Result.Value ? result : null;
+    place = null;
   }
 
   /**

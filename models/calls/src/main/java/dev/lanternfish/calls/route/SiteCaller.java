@@ -293,6 +293,11 @@ final class SiteCaller implements Lane.Client {
   @Override
   public void answered(PendingCall call, Frame.Answered frame) {
     endStall();
+    if (call.seeksEarlierAnswer()) {
+      call.foundEarlier(frame.result());
+      route(call);
+      return;
+    }
     boolean paid = frame.source() == Frame.Source.PAID;
     freeInARow = paid ? 0 : freeInARow + 1;
 

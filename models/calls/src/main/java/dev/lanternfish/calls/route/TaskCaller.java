@@ -8,7 +8,6 @@ import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.statement.StatementContext;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -36,31 +35,13 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
   @Override
   public <R> CallPages<R> open(CallSite site, CallPages.Listener<R> listener) {
     SiteCaller caller = callerAt(site);
-    CallPages<R> pages =
-        site.attachments()
-            ? new AttachmentPages<>(site.model(), caller, this, services, texts, listener)
-            : new GroupPages<>(
-                caller,
-                listener,
-                new TextPages<>(caller, services, texts, listener),
-                part -> new TextPages<>(caller, services, texts, part));
-    return site.keyedByRow() ? new KeyedByRow<>(site, pages) : pages;
-  }
-
-  /** The last argument is the row's key, which stands in for its draw. */
-  private record KeyedByRow<R>(CallSite site, CallPages<R> pages) implements CallPages<R> {
-    @Override
-    public OpenCall add(R row, List<Object> arguments, long draw) {
-      return pages.add(
-          row,
-          site.withoutRowKey(arguments),
-          Double.doubleToLongBits((Double) arguments.getLast()));
-    }
-
-    @Override
-    public void send() {
-      pages.send();
-    }
+    return site.attachments()
+        ? new AttachmentPages<>(site.model(), caller, this, services, texts, listener)
+        : new GroupPages<>(
+            caller,
+            listener,
+            new TextPages<>(caller, services, texts, listener),
+            part -> new TextPages<>(caller, services, texts, part));
   }
 
   private SiteCaller callerAt(CallSite site) {

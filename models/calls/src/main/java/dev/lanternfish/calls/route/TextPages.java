@@ -1,12 +1,12 @@
 package dev.lanternfish.calls.route;
 
-import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.RowKey;
 import io.airlift.slice.Slice;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,30 +41,30 @@ final class TextPages<R> implements CallPages<R> {
   }
 
   @Override
-  public OpenCall add(R row, List<Object> arguments, long draw) {
+  public OpenCall add(R row, List<Object> arguments, RowKey rowKey) {
     try {
-      return add(row, site.keys(arguments), (Slice) arguments.getFirst(), draw);
+      return add(row, site.keys(arguments), (Slice) arguments.getFirst(), rowKey);
     } catch (SqlException e) {
       listener.failed(e);
       return OpenCall.ENDED;
     }
   }
 
-  private OpenCall add(R row, KeyMaker keys, Slice text, long draw) {
+  private OpenCall add(R row, KeyMaker keys, Slice text, RowKey rowKey) {
     if (text.length() > MAX_TEXT_BYTES) {
       return answerHere(row, TOO_LONG);
     }
     if (text.length() == 0 && keys.question.function() == ModelFunction.EMBED) {
       return answerHere(row, NO_EMBEDDING);
     }
-    return add(row, keys, keys.key(text, draw), text);
+    return add(row, keys, keys.keysOf(text, rowKey), text);
   }
 
   /**
    * @throws SqlException if the disk fails
    */
-  OpenCall add(R row, KeyMaker keys, CallKey key, Slice text) {
-    if (site.hotAnswer(keys, key) instanceof Answer hot) {
+  OpenCall add(R row, KeyMaker keys, KeyMaker.Keys key, Slice text) {
+    if (site.hotAnswer(keys, key.current()) instanceof Answer hot) {
       return answerHere(row, hot);
     }
     Call call = new Call(row, keys, key, texts.keep(text));
@@ -127,7 +127,7 @@ final class TextPages<R> implements CallPages<R> {
   private final class Call extends PendingCall implements OpenCall {
     private final R row;
 
-    Call(R row, KeyMaker keys, CallKey key, Texts.Text text) {
+    Call(R row, KeyMaker keys, KeyMaker.Keys key, Texts.Text text) {
       super(keys, key, text);
       this.row = row;
     }

@@ -33,6 +33,12 @@ public sealed interface Frame {
   /** An ask without its text. It is returned unless its answer is stored or being fetched. */
   record Peek(int lane, int id, CallKey key) implements ToOwner {}
 
+  /**
+   * An ask that is never bought. If no answer is stored, it ends with this result, and a value is
+   * then stored.
+   */
+  record Offer(int lane, int id, CallKey key, Result result) implements ToOwner {}
+
   record Withdraw(int lane, int id) implements ToOwner {}
 
   /** Wants the ask back, unless its request is at the gateway: its shard has moved. */

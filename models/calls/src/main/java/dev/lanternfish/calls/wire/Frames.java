@@ -22,7 +22,7 @@ import java.util.Map;
 /** The encoding of frames: a tag, a lane, and the fields in order. */
 public final class Frames {
   /** The name carries the version, so that nodes of different releases never misread each other. */
-  public static final Topic TOPIC = new Topic("calls-4");
+  public static final Topic TOPIC = new Topic("calls-5");
 
   private enum Tag {
     OPEN,
@@ -40,7 +40,8 @@ public final class Frames {
     FAILED,
     DEPARTED,
     PONG,
-    LAPSED
+    LAPSED,
+    OFFER
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -64,6 +65,11 @@ public final class Frames {
               .writeBytes(text.byteArray(), text.byteArrayOffset(), text.length());
       case Frame.Peek(int lane, int id, CallKey key) ->
           key(start(out, Tag.PEEK, lane).writeInt(id), key);
+      case Frame.Offer(int lane, int id, CallKey key, Result result) ->
+          result(
+              key(start(out, Tag.OFFER, lane).writeInt(id), key)
+                  .writeBoolean(result instanceof Result.Value),
+              result);
       case Frame.Answered answered -> answered(out, answered);
       case Frame.Open(int lane, long epoch, StatementContext statement, CallSite site) ->
           bytes(
@@ -93,7 +99,11 @@ public final class Frames {
             answered.lane())
         .writeInt(answered.id())
         .writeByte(answered.source().ordinal());
-    switch (answered.result()) {
+    result(out, answered.result());
+  }
+
+  private static void result(ByteBuf out, Result result) {
+    switch (result) {
       case Result.Value(byte[] value) -> bytes(out, value);
       case Result.Failure(Answer.Reason reason, String message) ->
           text(text(out, reason.name()), message);
@@ -115,12 +125,8 @@ public final class Frames {
       case PEEK -> new Frame.Peek(lane, in.readInt(), key(in));
       case VALUE, ROW_FAILURE ->
           new Frame.Answered(
-              lane,
-              in.readInt(),
-              SOURCES[in.readByte()],
-              tag == Tag.VALUE
-                  ? new Result.Value(bytes(in))
-                  : new Result.Failure(Answer.Reason.valueOf(text(in)), text(in)));
+              lane, in.readInt(), SOURCES[in.readByte()], result(in, tag == Tag.VALUE));
+      case OFFER -> new Frame.Offer(lane, in.readInt(), key(in), result(in, in.readBoolean()));
       case OPEN ->
           new Frame.Open(
               lane, in.readLong(), Json.read(bytes(in), StatementContext.class), site(bytes(in)));
@@ -136,6 +142,12 @@ public final class Frames {
       case LAPSED -> new Frame.Lapsed(lane);
       case PONG -> new Frame.Pong();
     };
+  }
+
+  private static Result result(ByteBuf in, boolean isValue) {
+    return isValue
+        ? new Result.Value(bytes(in))
+        : new Result.Failure(Answer.Reason.valueOf(text(in)), text(in));
   }
 
   private static CallSite site(byte[] json) {

@@ -8,6 +8,7 @@ import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.core.model.ModelSettings.Cache;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.model.RowKey;
 import io.airlift.slice.Slices;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -127,7 +128,8 @@ class AskPagesTest extends Simulated {
     List<CallPages.OpenCall> ask(List<String> texts) {
       List<CallPages.OpenCall> calls = new ArrayList<>();
       open += texts.size();
-      texts.forEach(text -> calls.add(pages.add(text, List.of(Slices.utf8Slice(text)), 0)));
+      texts.forEach(
+          text -> calls.add(pages.add(text, List.of(Slices.utf8Slice(text)), RowKey.NONE)));
       pages.send();
       return calls;
     }

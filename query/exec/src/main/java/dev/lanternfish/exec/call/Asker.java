@@ -7,7 +7,6 @@ import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.exec.memory.DiskBuffer;
-import dev.lanternfish.expr.key.Hashing;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.airlift.slice.XxHash64;
@@ -202,11 +201,12 @@ final class Asker {
 
     /** Makes the row's call if it needs one, and adds what that holds to the row's bytes. */
     void ask(WaitingRow row, int position) {
-      List<Object> values = arguments.get(position);
-      if (values == null || row.answers[index] != null) {
+      List<Object> all = arguments.get(position);
+      if (all == null || row.answers[index] != null) {
         row.bytes -= answerBytes;
         return;
       }
+      List<Object> values = question.site().withoutRowKey(all);
       Object text = values.getFirst();
       if (row.openings != null) {
         row.openings[index] =
@@ -224,10 +224,15 @@ final class Asker {
       row.diskBytes += textBytes < Spool.WORTHWHILE_BYTES ? 0 : 2 * textBytes;
       tokens += textBytes / BYTES_PER_TOKEN;
       lastAsked = values;
-      long draw = Hashing.mix(row.key) + question.site().id();
+
       backlog.add(
           new Backlog.Call(
-              calls, row, values, draw, textBytes, keepCalls ? row.calls::add : _ -> {}));
+              calls,
+              row,
+              values,
+              question.rowKey(all, row),
+              textBytes,
+              keepCalls ? row.calls::add : _ -> {}));
     }
 
     /** Rows share their question while its arguments stay the same. */

@@ -5,6 +5,7 @@ import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelCaller;
+import dev.lanternfish.core.model.RowKey;
 import io.airlift.slice.Slice;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -45,14 +46,14 @@ final class Backlog {
       CallPages<WaitingRow> pages,
       WaitingRow row,
       List<Object> arguments,
-      long draw,
+      RowKey key,
       long bytes,
       Consumer<CallPages.OpenCall> sent) {
     /** With a text of its own, so that it keeps no page alive. */
     Call detached() {
       List<Object> own = new ArrayList<>(arguments);
       own.replaceAll(each -> each instanceof Slice text ? text.copy() : each);
-      return new Call(pages, row, own, draw, bytes, sent);
+      return new Call(pages, row, own, key, bytes, sent);
     }
   }
 
@@ -153,7 +154,7 @@ final class Backlog {
   private void ask(Call call) {
     asked++;
     unsent++;
-    call.sent.accept(call.pages.add(call.row, call.arguments, call.draw));
+    call.sent.accept(call.pages.add(call.row, call.arguments, call.key));
   }
 
   /** Sends the asks that have been made. */

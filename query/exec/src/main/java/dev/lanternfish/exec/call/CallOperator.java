@@ -25,7 +25,6 @@ import java.util.BitSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -80,7 +79,6 @@ final class CallOperator implements Operator {
   private final long trialRows;
   private final Intake intake;
   private final Exit exit;
-  private final long firstKey = UUID.randomUUID().getLeastSignificantBits();
 
   /** Null once all rows are wanted. */
   private @Nullable LimitWindow limitWindow;
@@ -265,8 +263,7 @@ final class CallOperator implements Operator {
     }
     Page taken = intake.take(admitted);
     int count = taken.getPositionCount();
-    List<WaitingRow> rows =
-        route.keys(taken, firstKey + startedRows).mapToObj(WaitingRow::new).toList();
+    List<WaitingRow> rows = route.earlierKeys(taken).mapToObj(WaitingRow::new).toList();
     intake.started(rows);
     rows.forEach(exit::enter);
     if (limitWindow instanceof LimitWindow limited) {

@@ -5,11 +5,13 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Chunking;
+import dev.lanternfish.core.model.RowKey;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.Layout;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.Operator;
+import dev.lanternfish.expr.key.Hashing;
 import dev.lanternfish.plan.Ask;
 import dev.lanternfish.proxy.ProxyCache;
 import io.airlift.slice.Slice;
@@ -96,6 +98,22 @@ final class CompiledQuestion {
       }
     }
     return byRow;
+  }
+
+  /** Takes a row's arguments, of which a random call's last are its key. */
+  RowKey rowKey(List<Object> values, WaitingRow row) {
+    if (!site.isRandom()) {
+      return RowKey.NONE;
+    }
+    Slice digest = (Slice) values.get(site.withoutRowKey(values).size());
+    if (!site.earlierKeys()) {
+      return new RowKey(digest, null);
+    }
+    return new RowKey(
+        digest,
+        site.model().isOfView()
+            ? Double.doubleToLongBits((Double) values.getLast())
+            : Hashing.mix(row.key) + site.id());
   }
 
   /** An unchanged option stays the same object, so that it is quick to compare from here on. */

@@ -130,12 +130,12 @@ final class Route {
         new RowCodec(wideTypes, carried));
   }
 
-  /** The keys that {@link RowKeys} gave the input rows, or else numbers that count from this. */
-  LongStream keys(Page input, long first) {
+  /** The keys that {@link EarlierRowKeys} gave the input rows, or else zeros. */
+  LongStream earlierKeys(Page input) {
     IntStream rows = IntStream.range(0, input.getPositionCount());
     return input.getChannelCount() > inputColumns
         ? rows.mapToLong(row -> BigintType.BIGINT.getLong(input.getBlock(inputColumns), row))
-        : rows.mapToLong(row -> first + row);
+        : rows.mapToLong(_ -> 0);
   }
 
   /** The text of each input row's first call, or null if it makes none. */

@@ -21,7 +21,7 @@ final class WaitingRow {
     DROPPED
   }
 
-  /** Tells it from equal rows, which above temperature 0 each get their own random answer. */
+  /** Its number from {@link EarlierRowKeys}, if it has one. */
   final long key;
 
   Fate fate = Fate.UNDECIDED;

@@ -7,6 +7,7 @@ import dev.lanternfish.core.model.CallPages;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.RowKey;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -83,7 +84,7 @@ class BacklogTest {
       }
       backlog.update(now += 1_000_000_000 / TURNS_A_SECOND);
       while (backlog.room() > 0) {
-        backlog.add(new Backlog.Call(pages, row, List.of(), 0, 0, _ -> {}));
+        backlog.add(new Backlog.Call(pages, row, List.of(), RowKey.NONE, 0, _ -> {}));
       }
       backlog.send();
     }

@@ -9,6 +9,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.core.model.RowKey;
 import java.net.URI;
 import java.time.Duration;
 import java.util.List;
@@ -54,7 +55,7 @@ class EmbeddingBacklogTest {
       backlog.update(Duration.ofSeconds(sent * secondsApart).toNanos());
       request = backlog.room() / SUB_BATCH * SUB_BATCH;
       for (; unsent < request; unsent++) {
-        backlog.add(new Backlog.Call(pages, new WaitingRow(0), List.of(), 0, 0, _ -> {}));
+        backlog.add(new Backlog.Call(pages, new WaitingRow(0), List.of(), RowKey.NONE, 0, _ -> {}));
       }
     }
 

@@ -3,6 +3,7 @@ package dev.lanternfish.exec.call;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallPages;
+import dev.lanternfish.core.model.RowKey;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,7 +21,7 @@ final class FuturePages<R> implements CallPages<R> {
   }
 
   @Override
-  public OpenCall add(R row, List<Object> arguments, long draw) {
+  public OpenCall add(R row, List<Object> arguments, RowKey key) {
     unsent.add(
         () -> ask.apply(arguments).whenComplete((answer, error) -> deliver(row, answer, error)));
     return OpenCall.ENDED;

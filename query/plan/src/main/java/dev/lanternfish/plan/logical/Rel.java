@@ -313,8 +313,7 @@ public sealed interface Rel {
    * true.
    *
    * @param written as in {@link Term.ModelAnswer}
-   * @param rowKey a float8 that tells the row from all others, if the site is {@link
-   *     CallSite#keyedByRow}
+   * @param rowKey the parts of a random call's {@link dev.lanternfish.core.model.RowKey}
    */
   record CallValue(
       CallSite site,
@@ -323,9 +322,20 @@ public sealed interface Rel {
       Variable answer,
       Variable error,
       int written,
-      @Nullable Term rowKey) {
-    public CallValue at(CallSite other, @Nullable Term key) {
-      return new CallValue(other, guard, arguments, answer, error, written, key);
+      List<Term> rowKey) {
+    public CallValue at(CallSite other) {
+      return new CallValue(other, guard, arguments, answer, error, written, rowKey);
+    }
+
+    public CallValue withEarlierKey(Term key) {
+      return new CallValue(
+          site.withEarlierKeys(),
+          guard,
+          arguments,
+          answer,
+          error,
+          written,
+          List.of(rowKey.getFirst(), key));
     }
   }
 }

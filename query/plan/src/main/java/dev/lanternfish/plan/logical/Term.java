@@ -9,6 +9,7 @@ import dev.lanternfish.core.type.SqlType;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A typed expression. It is an {@link Expr} with variables, model calls and subqueries. */
@@ -54,7 +55,7 @@ public sealed interface Term
    * A model call. Equal calls are made once, so a term may be repeated freely.
    *
    * @param occurrence 0 at temperature 0. Above it, a number for each call in the statement's text,
-   *     since each is a random answer of its own.
+   *     since each is a random answer of its own. It is a part of the keys of stored answers.
    * @param agreement null unless a learned proxy may answer
    * @param recall null unless a join on this filter may rank its pairs
    * @param written numbers the statement's distinct calls from 1, and stays with each copy that the
@@ -90,6 +91,26 @@ public sealed interface Term
     public ModelAnswer withArguments(List<Term> others) {
       return new ModelAnswer(
           function, model, others, occurrence, agreement, recall, written, required);
+    }
+
+    /** Whether each row has an answer of its own. */
+    public boolean isRandom() {
+      return !model.reuseAnswers();
+    }
+
+    /** The planner gives each random call this last argument, which says whose answer it is. */
+    public ModelAnswer withRowKey(Term key) {
+      return withArguments(Stream.concat(arguments.stream(), Stream.of(key)).toList());
+    }
+
+    /** Once it has been given that, the arguments that were written. */
+    public List<Term> withoutRowKey() {
+      return isRandom() ? arguments.subList(0, arguments.size() - 1) : arguments;
+    }
+
+    /** Empty unless it is random. */
+    public List<Term> rowKey() {
+      return arguments.subList(withoutRowKey().size(), arguments.size());
     }
 
     public ModelAnswer withRecall(@Nullable Recall promise) {

@@ -186,7 +186,7 @@ record NodeMapper(
         definitions.apply(call.answer()),
         definitions.apply(call.error()),
         call.written(),
-        optional(call.rowKey(), terms));
+        all(call.rowKey(), terms));
   }
 
   private static <T> List<T> all(List<T> items, UnaryOperator<T> replace) {

@@ -1,16 +1,12 @@
 package dev.lanternfish.planner.algebra;
 
-import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import io.airlift.slice.Slices;
-import io.airlift.slice.XxHash64;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import java.util.function.Function;
@@ -28,50 +24,15 @@ public final class OriginDraws {
         origin, salt, file -> RowOrigins.isUniquelyNamedFile(file) ? file : wholePath(file), false);
   }
 
-  /**
-   * Stored answers are found by this, so it must never change, not even when a namesake of a file
-   * arrives.
-   */
-  public static Term answerKey(List<Variable> origin) {
-    return draw(origin, 0, file -> answerName(file, List.of()), true);
-  }
-
-  /**
-   * The key that 0.4.0 gave, which takes a NULL for -1.
-   *
-   * @param knownByName the {@link #pathHash} of each outside file whose folder is left out
-   */
-  public static Term earlierAnswerKey(List<Variable> origin, Collection<Long> knownByName) {
-    return draw(origin, 0, file -> answerName(file, knownByName), false);
-  }
-
-  /** As {@code text_hash} gives it. */
-  public static long pathHash(String uri) {
-    return XxHash64.hash(Slices.utf8Slice(uri));
-  }
-
-  private static Term answerName(Variable file, Collection<Long> knownByName) {
-    if (RowOrigins.isOwnFile(file)) {
-      return file;
-    }
-    if (knownByName.isEmpty()) {
-      return wholePath(file);
-    }
-    List<Term> operands = new ArrayList<>();
-    operands.add(new Term.Call("text_hash", List.of(file), SqlType.BIGINT));
-    knownByName.forEach(hash -> operands.add(Terms.bigint(hash)));
-    return Logic.choose(
-        new Term.Special(Expr.Form.IN, operands, SqlType.BOOLEAN), file, wholePath(file));
-  }
-
-  private static Term wholePath(Variable file) {
+  /** A name for a file that includes its folders. */
+  public static Term wholePath(Variable file) {
     return new Term.Call("sample_path", List.of(file), SqlType.TEXT);
   }
 
   /**
    * Takes the keys a name and a position at a time, and each pair's draw is the next one's salt.
    */
-  private static Term draw(
+  public static Term draw(
       List<Variable> origin, long salt, Function<Variable, Term> fileName, boolean tellsNullApart) {
     Term unnamed = new Term.Literal(SqlType.TEXT, "");
     Deque<Variable> keys = new ArrayDeque<>(origin);

@@ -16,14 +16,11 @@ import dev.lanternfish.plan.logical.SharedQuery;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 
 /**
@@ -52,49 +49,21 @@ public final class RowOrigins {
   private static final Variable PATH = new Variable("file", SqlType.TEXT);
 
   /** The columns that {@link #throughSharedQueries} has added. */
-  private final Set<Variable> sharedKeys;
-
-  /** For the ids of shared rows, which differ between runs, the keys that stand for them. */
-  private final Map<Variable, Variable> lastingIds;
+  private final Set<Variable> sharedKeys = new HashSet<>();
 
   private final Span span;
 
-  /** Whether a FULL JOIN's padding is told from a key that is NULL. */
-  private final boolean marksPadding;
-
   private enum Span {
     READERS,
-    RUNS,
-    REFRESHES
+    RUNS
   }
 
   private RowOrigins(Span span) {
-    this(span, false, new HashSet<>(), new HashMap<>());
-  }
-
-  private RowOrigins(
-      Span span,
-      boolean marksPadding,
-      Set<Variable> sharedKeys,
-      Map<Variable, Variable> lastingIds) {
     this.span = span;
-    this.marksPadding = marksPadding;
-    this.sharedKeys = sharedKeys;
-    this.lastingIds = lastingIds;
   }
 
   public static RowOrigins acrossRuns() {
     return new RowOrigins(Span.RUNS);
-  }
-
-  /** Also knows another database's rows by the values that are read, which takes a sort. */
-  public static RowOrigins acrossRefreshes() {
-    return new RowOrigins(Span.REFRESHES, true, new HashSet<>(), new HashMap<>());
-  }
-
-  /** The same, but for what takes a sort. */
-  public RowOrigins withoutSorting() {
-    return new RowOrigins(Span.RUNS, marksPadding, sharedKeys, lastingIds);
   }
 
   /** Also numbers shared rows that have no origin, so that their readers agree within a run. */
@@ -124,59 +93,14 @@ public final class RowOrigins {
         query.parameters());
   }
 
-  /**
-   * If a query numbers its rows, as for a correlated subquery, it also tells its readers a digest
-   * of their origins.
-   *
-   * @param order puts an origin's keys in a lasting order
-   */
-  public SharedQuery withLastingIds(SharedQuery query, Function<Traced, List<Variable>> order) {
-    Rel top = query.rel();
-    while (top instanceof Rel.Filter
-        || top instanceof Rel.Compute
-        || top instanceof Rel.Calls
-        || top instanceof Rel.Barrier) {
-      top = ((Rel.Unary) top).input();
-    }
-    if (!(top instanceof Rel.Numbered numbered)
-        || !(of(query.rel()).orElse(null) instanceof Traced rows)) {
-      return query;
-    }
-    Variable digest =
-        lastingIds
-            .computeIfAbsent(numbered.id().origin(), _ -> new Variable("origin", SqlType.BYTEA))
-            .fresh();
-    sharedKeys.add(digest);
-    return new SharedQuery(
-        new Rel.Compute(rows.rel, List.of(new Assignment(digest, digestOf(order.apply(rows))))),
-        concat(query.columns(), List.of(digest)),
-        query.parameters());
-  }
-
-  /** Whether a key is the id of such a row. */
-  public boolean isSharedId(Variable key) {
-    return lastingIds.containsKey(key.origin());
-  }
-
-  /** Whether a key is the digest that stands for one. */
-  public boolean isLastingId(Variable key) {
-    return lastingIds.containsValue(key.origin());
-  }
-
   /** Empty for rows that have none: those of text files, recursions and a LIMIT with no order. */
   public Optional<Traced> of(Rel rel) {
     if (Rels.hasAtMostOneRow(rel)) {
       return Optional.of(new Traced(rel, List.of()));
     }
     return switch (rel) {
-      case Rel.Scan scan when hasPlaces(scan.source()) ->
-          Optional.of(
-              withHidden(
-                  withHidden(
-                      new Traced(scan, List.of()), Scan.FIRST_FILE, fileOf(scan.source()).fresh()),
-                  Scan.FIRST_POSITION,
-                  position()));
-      case Rel _ when span == Span.REFRESHES && isRemoteRead(rel) -> Optional.of(byContents(rel));
+      case Rel.Scan scan when hasPlaces(scan.source()) -> Optional.of(identified(scan));
+
       case Rel.Rows rows -> Optional.of(numbered(rows));
       case Rel.Shared reader -> ofReader(reader);
       case Rel.Join join -> ofJoin(join);
@@ -186,7 +110,9 @@ public final class RowOrigins {
             case UNION, INTERSECT, EXCEPT -> Optional.of(new Traced(set, set.variables()));
             case INTERSECT_ALL, EXCEPT_ALL -> Optional.empty();
           };
-      case Rel.Aggregate groups -> Optional.of(ofGroups(groups));
+      case Rel.Aggregate groups ->
+          Optional.of(
+              new Traced(groups, groups.keys().stream().map(Assignment::variable).toList()));
       case Rel.Expand expand ->
           of(expand.input())
               .map(
@@ -212,6 +138,13 @@ public final class RowOrigins {
     };
   }
 
+  /** A scan of a table or of files that also reads each row's identity. */
+  public static Traced identified(Rel.Scan scan) {
+    Traced rows =
+        withHidden(new Traced(scan, List.of()), Scan.FIRST_FILE, fileOf(scan.source()).fresh());
+    return withHidden(rows, Scan.FIRST_POSITION, position());
+  }
+
   /** Adds the rows' identity to the outputs of a query that copies the rows of one table. */
   public static Query withIdentity(Query copy) {
     Traced rows = acrossRuns().of(copy.rel()).orElseThrow();
@@ -219,12 +152,12 @@ public final class RowOrigins {
   }
 
   /** Whether a key names a scanned file. */
-  static boolean isFile(Variable key) {
+  public static boolean isFile(Variable key) {
     return isOwnFile(key) || key.origin() == OUTSIDE_FILE || key.origin() == PATH;
   }
 
   /** Whether it names one of our tables' files, whose name no other will ever have. */
-  static boolean isOwnFile(Variable key) {
+  public static boolean isOwnFile(Variable key) {
     return key.origin() == FILE;
   }
 
@@ -266,18 +199,12 @@ public final class RowOrigins {
     return byContents(rows, values.isEmpty() ? Terms.bigint(0) : digestOf(values));
   }
 
-  private static Term digestOf(List<? extends Term> values) {
+  /** A value that stands for these, which is the same in every run and every release. */
+  public static Term digestOf(List<? extends Term> values) {
     return new Term.Call(
         "row_digest",
         values.isEmpty() ? List.of(Terms.bigint(0)) : List.copyOf(values),
         SqlType.BYTEA);
-  }
-
-  /** A filter stays on its scan, so that the other database applies it. */
-  private static boolean isRemoteRead(Rel rel) {
-    return rel instanceof Rel.Filter filter
-        ? isRemoteRead(filter.input())
-        : rel instanceof Rel.Scan scan && scan.source() instanceof ScanSource.Remote;
   }
 
   /** A VALUES list with the position of each row. */
@@ -317,40 +244,6 @@ public final class RowOrigins {
     return keys.isEmpty() ? Optional.empty() : Optional.of(new Traced(read, keys));
   }
 
-  /** A key that is a shared row's id gives way to the lasting one. */
-  private Traced ofGroups(Rel.Aggregate groups) {
-    List<Variable> keys = groups.keys().stream().map(Assignment::variable).toList();
-    if (keys.stream().noneMatch(this::isSharedId)
-        || Rels.nodes(groups).stream().anyMatch(Rel.Sort.class::isInstance)
-        || !(of(groups.input()).orElse(null) instanceof Traced input)) {
-      return new Traced(groups, keys);
-    }
-    List<Variable> lasting = new ArrayList<>(keys);
-    List<Rel.AggregateValue> calls = new ArrayList<>(groups.calls());
-    for (Variable digest : input.keys) {
-      for (int i = 0; i < lasting.size(); i++) {
-        if (lastingIds.get(lasting.get(i).origin()) == digest.origin()) {
-          lasting.set(i, digest.fresh());
-          calls.add(
-              new Rel.AggregateValue(
-                  lasting.get(i), "any_value", List.of(digest), false, null, List.of()));
-        }
-      }
-    }
-    return new Traced(new Rel.Aggregate(input.rel, groups.keys(), calls), List.copyOf(lasting));
-  }
-
-  /** Unmatched rows of both sides could otherwise have NULL in every key. */
-  private Traced marked(Rel.Join join, Traced left) {
-    if (!marksPadding
-        || join.kind() != JoinKind.FULL
-        || left.keys.stream().findFirst().filter(RowOrigins::isFile).isPresent()) {
-      return left;
-    }
-    Assignment mark = new Assignment(position(), Terms.bigint(0));
-    return left.then(new Rel.Compute(left.rel, List.of(mark)), List.of(mark.variable()));
-  }
-
   private Optional<Traced> ofJoin(Rel.Join join) {
     Optional<Traced> partners =
         join.kind().putsOutPairs() && join.kind() != JoinKind.SINGLE
@@ -359,7 +252,6 @@ public final class RowOrigins {
     return partners.flatMap(
         right ->
             of(join.left())
-                .map(left -> marked(join, left))
                 .map(left -> left.then(Rels.rejoin(join, left.rel, right.rel), right.keys)));
   }
 

@@ -44,6 +44,9 @@ public final class Terms {
           "starts_with",
           "enum_key",
           "enum_of_key",
+          "row_digest",
+          "text_hash",
+          "trim_scale",
           "sample_stream",
           "sample_path",
           "sample_draw",
@@ -184,8 +187,7 @@ public final class Terms {
   }
 
   public static boolean takesRandomAnswer(Term term) {
-    return anyPart(
-        term, part -> part instanceof Term.ModelAnswer call && !call.model().reuseAnswers());
+    return anyPart(term, part -> part instanceof Term.ModelAnswer call && call.isRandom());
   }
 
   public static boolean callsVolatileFunction(Term term) {

@@ -130,11 +130,11 @@ final class CallChain {
         new Rel.CallValue(
             site,
             Logic.and(conditions),
-            call.arguments(),
+            call.withoutRowKey(),
             new Variable("answer#" + site.id(), call.type()),
             new Variable("error#" + site.id(), SqlType.TEXT),
             call.written(),
-            null);
+            call.rowKey());
     schedule(value);
     Answers now =
         earlier == null

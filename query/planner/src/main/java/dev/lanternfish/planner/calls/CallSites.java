@@ -32,7 +32,7 @@ public final class CallSites {
 
   /** In the shared queries too. */
   public static Rel map(Rel rel, UnaryOperator<CallSite> change) {
-    return mapCalls(rel, call -> call.at(change.apply(call.site()), call.rowKey()));
+    return mapCalls(rel, call -> call.at(change.apply(call.site())));
   }
 
   public static Rel mapCalls(Rel rel, UnaryOperator<Rel.CallValue> change) {

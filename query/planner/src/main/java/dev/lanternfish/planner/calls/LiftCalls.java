@@ -105,8 +105,8 @@ public final class LiftCalls {
             call.model(),
             call.occurrence(),
             call.required(),
-            call.arguments().stream().skip(1).toList())
-        : call;
+            call.withoutRowKey().stream().skip(1).toList())
+        : call.withArguments(call.withoutRowKey());
   }
 
   /**

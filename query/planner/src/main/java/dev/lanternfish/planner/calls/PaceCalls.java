@@ -28,10 +28,8 @@ import java.util.Optional;
  *         Scan                     Sort by id
  *                                    Scan
  * </pre>
- *
- * @param keepsPlan whether paid answers are found only by the plan that 0.4.0 made
  */
-public record PaceCalls(Estimator estimator, boolean keepsPlan) {
+public record PaceCalls(Estimator estimator) {
   /**
    * A relation whose calls are paced.
    *
@@ -83,9 +81,7 @@ public record PaceCalls(Estimator estimator, boolean keepsPlan) {
               && endsAList(join.left());
       case Rel.Window window ->
           window.partitionBy().isEmpty()
-              && (keepsPlan
-                  ? ListedRows.hasNoEnd(window)
-                  : Rels.nodes(window).stream().anyMatch(ListedRows::mayBeEndless));
+              && Rels.nodes(window).stream().anyMatch(ListedRows::mayBeEndless);
       default -> false;
     };
   }

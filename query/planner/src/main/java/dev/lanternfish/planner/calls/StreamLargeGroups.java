@@ -13,6 +13,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Lazy;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.RowOrigins;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
@@ -149,7 +150,8 @@ public final class StreamLargeGroups {
                     texts -> {
                       double bytes = bytes(texts, aggregate, estimator);
                       if (bytes > SURELY_SMALL_BYTES
-                          && prompt(call).stream()
+                          && call.withoutRowKey().stream()
+                              .skip(1)
                               .allMatch(term -> isKnownEarly(term, aggregate))) {
                         List<Term> needed =
                             guards.stream()
@@ -158,7 +160,14 @@ public final class StreamLargeGroups {
                                         guard.stream().filter(one -> isKnownEarly(one, aggregate)))
                                 .map(guard -> Logic.and(guard.toList()))
                                 .toList();
-                        streamed.put(call, groups.stream(call, texts, Logic.or(needed), bytes));
+                        streamed.put(
+                            call,
+                            groups.stream(
+                                call,
+                                promptOfParts(call, aggregate),
+                                texts,
+                                Logic.or(needed),
+                                bytes));
                       }
                     }));
     return groups.values.equals(aggregate.calls())
@@ -168,6 +177,15 @@ public final class StreamLargeGroups {
 
   static List<Term> prompt(Term call) {
     return call.arguments().subList(1, call.arguments().size());
+  }
+
+  /** A random call's parts have its key or, if their rows cannot tell that, one for their group. */
+  private static List<Term> promptOfParts(Term.ModelAnswer call, Rel.Aggregate aggregate) {
+    List<Term> group = new ArrayList<>(List.of(Terms.bigint(call.occurrence())));
+    aggregate.keys().forEach(key -> group.add(key.variable()));
+    return prompt(call).stream()
+        .map(term -> isKnownEarly(term, aggregate) ? term : RowOrigins.digestOf(group))
+        .toList();
   }
 
   /** Whether a term about a group can be computed for each of its rows. */
@@ -186,8 +204,13 @@ public final class StreamLargeGroups {
   }
 
   /** Returns the call that is to stand for the given one. */
-  private Term stream(Term.ModelAnswer call, Rel.AggregateValue value, Term needed, double bytes) {
-    List<Term> prompt = prompt(call).stream().map(this::forEachRow).toList();
+  private Term stream(
+      Term.ModelAnswer call,
+      List<Term> promptOfParts,
+      Rel.AggregateValue value,
+      Term needed,
+      double bytes) {
+    List<Term> prompt = promptOfParts.stream().map(this::forEachRow).toList();
     Term wanted = forEachRow(needed);
     Term text = value.arguments().getFirst();
     Term present = column(Logic.isTrue(requireNonNull(value.filter())));

@@ -23,7 +23,6 @@ import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.cost.Selectivity;
 import dev.lanternfish.planner.rewrite.ListedRows;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -50,11 +49,9 @@ import java.util.function.UnaryOperator;
  */
 public final class CandidatesFirst {
 
-  /** By id. Copies of a random answer share a site, and so their key. */
-  private final List<Object> sites = new ArrayList<>();
-
   private final Estimator estimator;
   private final boolean job;
+  private int sites;
 
   private CandidatesFirst(Estimator estimator, boolean job) {
     this.job = job;
@@ -88,7 +85,7 @@ public final class CandidatesFirst {
 
   /** Proxies, ranked pairs, samples and {@code ai_agg} have plans of their own. */
   private static boolean suits(Rel rel) {
-    Set<Term> random = new HashSet<>();
+
     for (Rel node : SharedQueries.nodes(rel)) {
       Set<Term> parts = new HashSet<>();
       Rels.terms(node).forEach(term -> collectCalls(term, parts));
@@ -96,9 +93,7 @@ public final class CandidatesFirst {
         if (!(part instanceof Term.ModelAnswer call)
             || call.function() == ModelFunction.AGGREGATE
             || call.agreement() != null
-            || call.recall() != null
-            // Two nodes that share a random answer would key it by different rows.
-            || (!call.model().reuseAnswers() && !random.add(call))) {
+            || call.recall() != null) {
           return false;
         }
       }
@@ -121,11 +116,11 @@ public final class CandidatesFirst {
     if (StoppedByLimits.isLimitOrCount(rel)
         && Rels.free(rel).isEmpty()
         && SharedQueries.nodes(rel).stream().noneMatch(ListedRows::mayBeEndless)) {
-      int sitesBefore = sites.size();
+      int sitesBefore = sites;
       if (inTrials(rel, needed, lister).orElse(null) instanceof Rel tried) {
         return tried;
       }
-      sites.subList(sitesBefore, sites.size()).clear();
+      sites = sitesBefore;
     }
     Set<Variable> below = new HashSet<>(Sets.union(needed, Terms.variables(Rels.terms(rel))));
     return Rels.mapInputs(rel, input -> rewrite(input, below, lister));
@@ -226,16 +221,6 @@ public final class CandidatesFirst {
   }
 
   private CallSite siteOf(Term.ModelAnswer call) {
-    boolean random = !call.model().reuseAnswers();
-    Object key =
-        random
-            ? List.of(
-                call.written(), call.occurrence(), ((Variable) call.arguments().getLast()).origin())
-            : new Object();
-    if (!sites.contains(key)) {
-      sites.add(key);
-    }
-    CallSite site = CallSites.of(sites.indexOf(key), call);
-    return random ? site.withRevisitedRows() : site;
+    return CallSites.of(sites++, call);
   }
 }

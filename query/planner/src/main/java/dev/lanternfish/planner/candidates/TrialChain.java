@@ -175,11 +175,11 @@ final class TrialChain {
         new Rel.CallValue(
             site,
             Logic.and(guard),
-            site.withoutRowKey(call.arguments()),
+            call.withoutRowKey(),
             new Variable("answer#" + site.id(), call.type()),
             new Variable("error#" + site.id(), SqlType.TEXT),
             call.written(),
-            site.keyedByRow() ? call.arguments().getLast() : null);
+            call.rowKey());
     rows =
         new Rel.Calls(rows, List.of(new Rel.CallStep(List.of(value), null)), Limit.ALL, Pace.AHEAD);
     errorOfAnswer.put(value.answer(), value.error());

@@ -17,6 +17,7 @@ import dev.lanternfish.planner.algebra.CostlyConditions;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowNumbers;
+import dev.lanternfish.planner.algebra.RowOrigins;
 import dev.lanternfish.planner.algebra.SettleTies;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Sharing;
@@ -209,14 +210,19 @@ public final class ModelJoin {
     return new Rel.Join(JoinKind.SEMI, side, copy, Terms.substitute(plain(), renamed));
   }
 
+  /** Equal texts may share a vector, since it only ranks the pairs. */
+  private static Term embed(Model model, Term text) {
+    var call = new Term.ModelAnswer(ModelFunction.EMBED, model, List.of(text), 0, null);
+    return call.isRandom() ? call.withRowKey(RowOrigins.digestOf(List.of())) : call;
+  }
+
   private Assignment sketch(Term text) {
     // Providers refuse to embed an empty text.
     Term trimmed = new Term.Call("btrim", List.of(text), SqlType.TEXT);
     Term sent = Logic.when(Logic.compare(trimmed, "<>", new Term.Literal(SqlType.TEXT, "")), text);
     Term vector =
         embedding()
-            .<Term>map(
-                model -> new Term.ModelAnswer(ModelFunction.EMBED, model, List.of(sent), 0, null))
+            .<Term>map(model -> embed(model, sent))
             .orElse(Terms.nullOf(ModelFunction.EMBED.resultType()));
     return Assignment.of(
         "sketch", new Term.Call(Likeness.SKETCH, List.of(text, vector), SqlType.BYTEA));

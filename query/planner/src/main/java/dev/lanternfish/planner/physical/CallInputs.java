@@ -1,11 +1,8 @@
 package dev.lanternfish.planner.physical;
 
-import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Fragment.Placement;
-import dev.lanternfish.plan.Inflation;
 import dev.lanternfish.plan.Partitioning;
 import dev.lanternfish.plan.PlanNode;
-import dev.lanternfish.plan.Project;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.planner.cost.Estimate;
@@ -15,8 +12,7 @@ import java.util.Optional;
 
 /**
  * Brings rows to calls that ask about all of them, so that many workers can ask. A job stages each
- * exchange in the store, so one below its calls also lets it ask in pieces, about rows that keep
- * their places when it is resumed.
+ * exchange in the store, so one below its calls also lets it ask in pieces.
  */
 record CallInputs(FlowBuilder flows, Estimator estimator, int workers, boolean job) {
   /** One task asks about fewer rows and bytes than these as fast as several would. */
@@ -53,7 +49,7 @@ record CallInputs(FlowBuilder flows, Estimator estimator, int workers, boolean j
    */
   Flow forLimitedPieces(Rel.Calls calls, Flow input) {
     Optional<Scan> scan = streamedScan(input.node()).filter(_ -> input.isDistributed());
-    if (scan.isEmpty() || (takesRandomAnswers(calls) && !keepsPlaces(input.node()))) {
+    if (scan.isEmpty()) {
       return staged(input);
     }
     double rows = estimator.of(calls.input()).rows();
@@ -76,11 +72,7 @@ record CallInputs(FlowBuilder flows, Estimator estimator, int workers, boolean j
     if (scan.isEmpty()) {
       return job;
     }
-    // A random answer is found again by its row's place in a file, which an exchange gives only in
-    // a job.
-    if (takesRandomAnswers(calls) && (!job || !keepsPlaces(input.node()))) {
-      return job;
-    }
+
     double bytes = rows.bytes(input.columns());
     if (rows.rows() <= FEW_ROWS && bytes <= FEW_BYTES) {
       return false;
@@ -97,24 +89,5 @@ record CallInputs(FlowBuilder flows, Estimator estimator, int workers, boolean j
     return node instanceof Scan scan
         ? Optional.of(scan)
         : node.inputs().stream().findFirst().flatMap(CallInputs::streamedScan);
-  }
-
-  private static boolean takesRandomAnswers(Rel.Calls calls) {
-    return calls.steps().stream()
-        .flatMap(step -> step.calls().stream())
-        .anyMatch(call -> !call.site().repeats());
-  }
-
-  /** Whether the scan's own operator puts out the node's rows, and so can number them. */
-  private static boolean keepsPlaces(PlanNode node) {
-    PlanNode below =
-        node instanceof Project project
-                && project.expressions().stream().noneMatch(Inflation::isPossible)
-            ? project.input()
-            : node;
-    return below instanceof Scan
-        || (below instanceof Filter filter
-            && !Inflation.isPossible(filter.condition())
-            && filter.input() instanceof Scan);
   }
 }

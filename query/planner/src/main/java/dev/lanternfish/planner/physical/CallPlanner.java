@@ -51,7 +51,7 @@ record CallPlanner(FlowBuilder flows) {
                     new Ask(
                         call.site(),
                         call.guard().equals(Logic.TRUE) ? null : Terms.toExpr(call.guard(), wide),
-                        Stream.concat(call.arguments().stream(), Stream.ofNullable(call.rowKey()))
+                        Stream.concat(call.arguments().stream(), call.rowKey().stream())
                             .map(argument -> Terms.toExpr(argument, wide))
                             .toList()))
             .toList();

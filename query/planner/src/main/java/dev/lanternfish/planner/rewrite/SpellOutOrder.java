@@ -81,10 +81,8 @@ public final class SpellOutOrder {
 
   private final Set<Rel> belowLimit = Sets.newIdentityHashSet();
 
-  private final boolean keepsPlan;
+  private SpellOutOrder(Function<Rel, Optional<RowOrigins.Traced>> origins) {
 
-  private SpellOutOrder(Function<Rel, Optional<RowOrigins.Traced>> origins, boolean keepsPlan) {
-    this.keepsPlan = keepsPlan;
     this.origins = origins;
   }
 
@@ -93,11 +91,10 @@ public final class SpellOutOrder {
    *
    * @param repeatable whether rows that have no order are kept apart by their origins, and not as
    *     they come
-   * @param keepsPlan whether paid answers are found only by the plan that 0.4.0 made
    */
-  public static Rel apply(Rel rel, boolean repeatable, boolean keepsPlan) {
+  public static Rel apply(Rel rel, boolean repeatable) {
     RowOrigins origins = RowOrigins.acrossReaders();
-    var order = new SpellOutOrder(repeatable ? origins::of : _ -> Optional.empty(), keepsPlan);
+    var order = new SpellOutOrder(repeatable ? origins::of : _ -> Optional.empty());
     UnaryOperator<Rel> rule = order::rewrite;
     return order.withSharedOrders(repeatable ? origins.throughSharedQueries(rel) : rel, rule, rule);
   }
@@ -107,7 +104,7 @@ public final class SpellOutOrder {
     if (!ListedRows.areSorted(rel)) {
       return Optional.empty();
     }
-    var order = new SpellOutOrder(RowOrigins.acrossRuns()::of, false);
+    var order = new SpellOutOrder(RowOrigins.acrossRuns()::of);
     Ordered rows = order.withSharedOrders(rel, shared -> shared, order::ordered);
     return rows.keys.isEmpty() ? Optional.empty() : Optional.of(new Rel.Sort(rows.rel, rows.keys));
   }
@@ -218,7 +215,7 @@ public final class SpellOutOrder {
       case Rel.Limit limit when !Rels.free(limit).isEmpty() -> ofLimit(limit);
       case Rel.Limit limit
           when ListedRows.hasLongListInSecondPlace(limit.input())
-              && (keepsPlan || ListedRows.mayKeepASortWaiting(limit.input())) ->
+              && ListedRows.mayKeepASortWaiting(limit.input()) ->
           node;
       case Rel.Limit _
           when ListedRows.withLongListsFirst(node) instanceof Rel.Limit limit

@@ -38,10 +38,8 @@ import org.jspecify.annotations.Nullable;
  *   right                               Aggregate least, greatest of y by k, y IS NULL
  *                                         right
  * </pre>
- *
- * @param keepsPlan whether paid answers are found only by the plan that 0.4.0 made
  */
-public record CompareWithExtremes(Estimator estimator, boolean keepsPlan) {
+public record CompareWithExtremes(Estimator estimator) {
   /** So many partners are compared sooner than they are grouped. */
   private static final double FEW_PARTNERS = 16;
 
@@ -127,7 +125,7 @@ public record CompareWithExtremes(Estimator estimator, boolean keepsPlan) {
       // The search for a lone extreme stops at the first row that passes.
       functions = compared.extremes();
       rows = rowsWithPartners(join);
-      if (rows == null || (functions.size() > 1 && (keepsPlan || !Sharing.canCopy(rows)))) {
+      if (rows == null || (functions.size() > 1 && !Sharing.canCopy(rows))) {
         return join;
       }
     } else {

@@ -27,6 +27,36 @@ public record Decorrelate(Estimator estimator) {
    */
   private static final double WORTHWHILE_REDUCTION = 100;
 
+  /** How a lateral join is removed, which decides how often its right side runs. */
+  public sealed interface Form {
+    /** All of it runs on each left row. */
+    record OnLeftRows() implements Form {}
+
+    /** It runs once, and the conditions that use the left side become those of a plain join. */
+    record Joined(List<Term> conditions) implements Form {}
+
+    /** The nodes that depend on the left side run for each of its values. */
+    record ForEachValue() implements Form {}
+  }
+
+  /** For a join whose right side calls a model. Statistics have no say in that. */
+  public static Form formOf(Rel.Join lateral) {
+    if (graft(lateral).isPresent()) {
+      return new Form.OnLeftRows();
+    }
+    return new PullUpConditions(Rels.variables(lateral.left()))
+        .from(lateral.right())
+        .filter(_ -> !drawsForEachOuterRow(lateral.right()))
+        .<Form>map(
+            pulled ->
+                new Form.Joined(
+                    Stream.concat(
+                            pulled.conditions().stream(),
+                            Logic.conjuncts(lateral.condition()).stream())
+                        .toList()))
+        .orElse(new Form.ForEachValue());
+  }
+
   public Rel apply(Rel rel) {
     return Rels.rewrite(
         rel, node -> node instanceof Rel.Join join ? decorrelate(join, DomainJoin::apply) : node);

@@ -35,7 +35,7 @@ public final class Upgrade {
           _ -> Change.NONE.put(UNFINISHED, true));
 
   private static final List<Migration> TO_FORMAT_5 =
-      List.of(SharingUpgrade::changeOf, LakeUpgrade::changeOf);
+      List.of(SharingUpgrade::changeOf, LakeUpgrade::changeOf, RandomAnswersUpgrade::changeOf);
 
   public static final Migration STEPS =
       Migration.of(

@@ -14,13 +14,12 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.engine.ddl.Dependents;
-import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StagedGenerations;
 import dev.lanternfish.engine.query.StatementScope;
-import dev.lanternfish.engine.query.ViewFiles;
+import dev.lanternfish.engine.query.ViewGenerations;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.sql.statement.ModelStatement;
 import dev.lanternfish.sql.statement.ModelStatement.AddToPool;
@@ -261,7 +260,8 @@ public final class ModelCommands {
                 "drop model " + drop.name());
             ModelEntry dropped = catalog.require(Keyspace.MODELS, drop.name());
             Erasures.add(catalog, dropped.resolve(catalog));
-            ViewFiles.keptByViews(dropped, catalog).forEach(kept -> Erasures.add(catalog, kept));
+            ViewGenerations.keptByViews(dropped, catalog)
+                .forEach(kept -> Erasures.add(catalog, kept));
             catalog.remove(Keyspace.MODELS, drop.name());
           });
       // The leader erases the answers in the background.
@@ -294,8 +294,7 @@ public final class ModelCommands {
             catalog.put(Keyspace.MODELS, model.name(), old.withCacheGeneration(generation));
           });
     }
-    scope.change(
-        catalog -> ViewFiles.startNewViewsAfresh(catalog, JobOwners.viewsBeingMade(catalog)));
+    scope.change(ViewGenerations::closeAll);
     Services services = scope.services();
     retireAfterCommit(
         name -> clear.model() == null || name.equals(clear.model()),
@@ -310,7 +309,8 @@ public final class ModelCommands {
     scope.transaction().afterCommit(_ -> StagedGenerations.retire(services.catalog(), models));
     scope
         .transaction()
-        .afterCommit(_ -> proxies.collect(services.catalog(), ViewFiles::keptByViews, Instant.MIN));
+        .afterCommit(
+            _ -> proxies.collect(services.catalog(), ViewGenerations::keptByViews, Instant.MIN));
     scope.transaction().afterCommit(_ -> onceRetired.run());
   }
 

@@ -1,7 +1,6 @@
 package dev.lanternfish.engine.estimate;
 
 import com.google.errorprone.annotations.FormatMethod;
-import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.engine.prepare.Strategy;
 import dev.lanternfish.engine.prepare.Subplans;
 import dev.lanternfish.planner.Phase;
@@ -56,9 +55,7 @@ public record StatementEstimates(Subplans subplans, Consumer<String> remarks) im
       remark(site, design, toRun);
       plan = plan.resume(Phase.NORMALIZE, _ -> site.lower(rates, design::rows));
     }
-    // Resuming has undone this.
-    boolean keyed = first.plan().callSites().stream().anyMatch(CallSite::keyedByRow);
-    return keyed ? subplans.keyAnswers(plan) : plan;
+    return plan;
   }
 
   private void remark(EstimateSite site, SampleDesign design, boolean toRun) {

@@ -186,11 +186,6 @@ record JobCaller(
     return job.predatesFolderColumns();
   }
 
-  @Override
-  public boolean isEarlierJob() {
-    return job.seed() == null;
-  }
-
   /** A view's refresh knows its rows by plans that a seed would change. */
   @Override
   public Optional<Long> seed() {

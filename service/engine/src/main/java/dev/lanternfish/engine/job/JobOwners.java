@@ -7,8 +7,6 @@ import dev.lanternfish.sql.statement.DataStatement;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** What becomes of a user's jobs when the user goes. Each is a part of that catalog edit. */
@@ -49,20 +47,6 @@ public final class JobOwners {
         .filter(job -> job.state() != JobEntry.State.COMMITTED)
         .map(JobEntry::submitted)
         .min(Comparator.naturalOrder());
-  }
-
-  /** The names, without their schemas, of the materialized views that unfinished jobs create. */
-  public static Set<String> viewsBeingMade(CatalogView catalog) {
-    return catalog.list(JobEntry.KEYSPACE).stream()
-        .filter(job -> job.state() != JobEntry.State.COMMITTED)
-        .flatMap(job -> catalog.get(JobDefinition.KEYSPACE, job.name()).stream())
-        .map(JobDefinition::statement)
-        .flatMap(
-            statement ->
-                statement instanceof DataStatement.CreateMaterializedView create
-                    ? Stream.of(create.name().name())
-                    : Stream.empty())
-        .collect(Collectors.toSet());
   }
 
   /** Whether a job creates a materialized view. */

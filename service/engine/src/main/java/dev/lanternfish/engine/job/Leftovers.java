@@ -7,11 +7,13 @@ import dev.lanternfish.engine.activity.QueryInfo;
 import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.ViewFiles;
+import dev.lanternfish.engine.query.ViewGenerations;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -33,7 +35,9 @@ public final class Leftovers {
         statements.stream()
             .filter(query -> Ascii.toLowerCase(query.sql()).contains("materialized"))
             .map(QueryInfo::started);
-    new ViewFiles(services).collect(first(now, refreshes), JobOwners::viewsBeingMade);
+    Instant begun = first(now, refreshes);
+    new ViewGenerations(services.catalog()).collect(begun, Leftovers::unfinishedJobs);
+    new ViewFiles(services).collect(begun);
 
     Stream<Instant> jobs =
         new CatalogView(services.catalog().cached())
@@ -41,8 +45,15 @@ public final class Leftovers {
     new ProxyStore(services.storage().store())
         .collect(
             services.catalog(),
-            ViewFiles::keptByViews,
+            ViewGenerations::keptByViews,
             first(now, Stream.concat(jobs, statements.stream().map(QueryInfo::started))));
+  }
+
+  private static Set<String> unfinishedJobs(CatalogView catalog) {
+    return catalog.list(JobEntry.KEYSPACE).stream()
+        .filter(job -> job.state() != JobEntry.State.COMMITTED)
+        .map(JobEntry::queryId)
+        .collect(Collectors.toSet());
   }
 
   private static Instant first(Instant now, Stream<Instant> starts) {

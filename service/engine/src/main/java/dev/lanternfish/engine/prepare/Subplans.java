@@ -67,9 +67,6 @@ public interface Subplans {
   /** What a job's first run made under this name. Other statements just make it. */
   byte[] once(String name, Supplier<byte[]> make);
 
-  /** In a materialized view's refresh, makes the plan's random answers belong to their rows. */
-  PlannedQuery keyAnswers(PlannedQuery plan);
-
   /** Empty unless the statement refreshes a materialized view. */
   Optional<ViewDecisions> view();
 }

@@ -150,11 +150,6 @@ public interface Caller extends Submitter {
     return false;
   }
 
-  /** Whether it is a job that 0.4.0 or an earlier release started. */
-  default boolean isEarlierJob() {
-    return false;
-  }
-
   /** What makes a job draw the same rows in each of its runs. */
   default Optional<Long> seed() {
     return Optional.empty();

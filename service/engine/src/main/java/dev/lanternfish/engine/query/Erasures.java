@@ -42,7 +42,7 @@ public final class Erasures {
             model ->
                 Stream.concat(
                     Stream.of(model.resolve(catalog)),
-                    ViewFiles.keptByViews(model, catalog).stream()))
+                    ViewGenerations.keptByViews(model, catalog).stream()))
         .map(CacheNamespace::of);
   }
 

@@ -73,7 +73,10 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
               .services()
               .planner()
               .withSmallTables(smallRows)
-              .forEarlierJob(scope.workload().job() && scope.caller().seed().isEmpty())
+              .withEarlierKeys(
+                  scope.refresh() instanceof Refresh refresh
+                      ? refresh.earlierKeys()
+                      : new EarlierAnswers(scope).ofJob())
               .plan(query, scope.context(), target, rowLimit);
       scope.tracked().planned(plan);
       return plan;

@@ -106,7 +106,7 @@ public final class Queries {
     PlannedQuery plan = executions.plan(query, target, rowLimit);
     // It refuses the columns that cannot be read.
     var _ = PostgresRead.in(plan.plan());
-    return strategies.keyAnswers(plan);
+    return plan;
   }
 
   private PlannedQuery planToRun(Query written, @Nullable WriteTarget target, long rowLimit) {
@@ -116,9 +116,7 @@ public final class Queries {
             ? query
             : RemoteBounds.apply(query, this::onlyValue);
     new UnlabelledCopies(scope).check(bounded, each -> executions.plan(each, target, rowLimit));
-    PlannedQuery planned =
-        strategies.keyAnswers(
-            new RemoteReads(scope).pin(executions.plan(bounded, target, rowLimit)));
+    PlannedQuery planned = new RemoteReads(scope).pin(executions.plan(bounded, target, rowLimit));
     UnfilledViews.refuse(scope, planned.plan());
     return planned;
   }

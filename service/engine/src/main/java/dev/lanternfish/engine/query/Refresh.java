@@ -5,6 +5,7 @@ import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.ViewGeneration;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
@@ -19,6 +20,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.RecallSite;
+import dev.lanternfish.planner.keys.EarlierKeys;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.CarryOver;
 import dev.lanternfish.scheduler.piece.Piece;
@@ -64,7 +66,11 @@ public final class Refresh implements Submitter, CarryOver {
   private final Supplier<ViewFiles.Pieces> last;
 
   private final Supplier<ViewDecisions> decisions;
-  private final RandomAnswerKeys keys;
+  private final Supplier<Optional<EarlierKeys>> earlierKeys;
+
+  /** Null unless the refresh moves the view to this generation. */
+  private final @Nullable ViewGeneration newAnswers;
+
   private final Supplier<Optional<RowRefresh>> byRows;
 
   private @Nullable RowRefresh running;
@@ -76,7 +82,23 @@ public final class Refresh implements Submitter, CarryOver {
 
   /** Binds the view's query, with the privileges of its owner. */
   public Refresh(StatementScope outer, RelationEntry entry) {
+    this(outer, entry, null);
+  }
+
+  /** Under {@code model_cache = 'off'}, the view leaves all its answers behind. */
+  public static Refresh ofExisting(StatementScope outer, RelationEntry entry) {
+    if (outer.caller().settings().models().cache() != ModelSettings.Cache.OFF
+        || !(entry.materialized().orElse(null) instanceof RelationEntry.Materialized view)) {
+      return new Refresh(outer, entry);
+    }
+    ViewGeneration fresh = ViewGenerations.forNewAnswers(entry, ViewGenerations.Claimant.of(outer));
+    return new Refresh(
+        outer, entry.withBody(new RelationEntry.Stored(view.withGeneration(fresh.id()))), fresh);
+  }
+
+  private Refresh(StatementScope outer, RelationEntry entry, @Nullable ViewGeneration newAnswers) {
     this.entry = entry;
+    this.newAnswers = newAnswers;
     view =
         entry
             .materialized()
@@ -109,27 +131,21 @@ public final class Refresh implements Submitter, CarryOver {
               .formatted(entry.name()));
     }
     scope.requireCopyInto(entry);
-    keys = new RandomAnswerKeys(scope, view, table, bound.query());
-    byRows =
+    earlierKeys =
         Suppliers.memoize(
             () ->
-                mustKeepItsFiles() ? Optional.empty() : RowRefresh.of(scope, table, bound.query()));
-  }
-
-  /**
-   * A change from pieces to rows rewrites every file. A view of this one whose random answers last
-   * only as long as its pieces, as those from before format 3 do, would buy them all again.
-   */
-  private boolean mustKeepItsFiles() {
-    return !last.get().pieces().isEmpty()
-        && scope.catalog().dependents(entry).stream()
-            .flatMap(reader -> reader.materialized().stream())
-            .map(reader -> files.read(reader.pieces()))
-            .anyMatch(ViewFiles.Pieces::holdRandomAnswers);
+                Optional.ofNullable(new EarlierAnswers(scope).ofView(view, table, bound.query())));
+    byRows = Suppliers.memoize(() -> RowRefresh.of(scope, table, bound.query()));
   }
 
   /** Returns how many rows the view then has. */
   public long run(boolean withData) {
+    if (newAnswers != null) {
+      new ViewGenerations(scope.services().catalog()).claim(newAnswers, scope);
+      scope.change(
+          ViewGenerations.leave(
+              scope.catalog().latest(entry).materialized().orElseThrow().answers()));
+    }
     RowRefresh.State state = null;
     if (withData) {
       state = write().orElse(null);
@@ -138,12 +154,8 @@ public final class Refresh implements Submitter, CarryOver {
     }
     List<CallSite> sites = withData ? plan().plan().callSites() : List.of();
     var pieces =
-        new ViewFiles.Pieces(
-            madeLineage,
-            inPieces ? made : List.of(),
-            sites.stream().allMatch(CallSite::repeats),
-            decisions().toKeep(),
-            state);
+        new ViewFiles.Pieces(madeLineage, inPieces ? made : List.of(), decisions().toKeep(), state);
+
     var refreshed =
         new RelationEntry.Stored(
             view.refreshed(
@@ -151,7 +163,7 @@ public final class Refresh implements Submitter, CarryOver {
                 withData,
                 scope.context().asker(),
                 ViewReuse.of(bound.query(), sites, state != null),
-                withData ? keys.toKeep(sites) : view.knownByName()));
+                sites.stream().anyMatch(CallSite::isRandom) ? null : view.earlierKeys()));
     scope.changeRelation(
         entry,
         latest -> {
@@ -165,10 +177,7 @@ public final class Refresh implements Submitter, CarryOver {
           }
           return latest.withBody(refreshed).withQuery(latest.query().orElseThrow());
         });
-    String user = scope.ownAsker();
-    if (view.asker() instanceof String asker && !asker.equals(user)) {
-      scope.change(catalog -> ViewFiles.noteAsker(catalog, view.answers(), user, asker));
-    }
+
     new ColumnRules(scope, bound).passOnTo(entry.qualifiedName());
     long rows = scope.transaction().changeTables().table(table.name()).orElseThrow().rows();
     Provenances.record(scope, entry.qualifiedName(), bound.query(), rows);
@@ -307,8 +316,8 @@ public final class Refresh implements Submitter, CarryOver {
     return decisions.get();
   }
 
-  RandomAnswerKeys keys() {
-    return keys;
+  @Nullable EarlierKeys earlierKeys() {
+    return earlierKeys.get().orElse(null);
   }
 
   RelationEntry entry() {

@@ -99,10 +99,7 @@ final class RowRefresh {
     PlannedQuery plan = new Queries(scope).plan(view.all(), target(table), Long.MAX_VALUE);
     // A proxy is learned from the whole input, and checked against it.
     if (!plan.plan().callSites().stream()
-        .allMatch(
-            site ->
-                site.agreement() == null
-                    && (view.isGrouped() ? site.model().reuseAnswers() : site.repeats()))) {
+        .allMatch(site -> site.agreement() == null && !(view.isGrouped() && site.isRandom()))) {
       return Optional.empty();
     }
     Scan counted = view.source().pruned();

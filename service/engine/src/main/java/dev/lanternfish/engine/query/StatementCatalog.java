@@ -480,7 +480,7 @@ public final class StatementCatalog implements BinderCatalog {
         scope
             .refreshing()
             .flatMap(RelationEntry::materialized)
-            .map(view -> ViewFiles.keepingAnswers(model, view.answers()))
+            .map(view -> ViewGenerations.keepingAnswers(model, view.answers()))
             .orElse(model);
     effects.models.add(kept);
     return kept;

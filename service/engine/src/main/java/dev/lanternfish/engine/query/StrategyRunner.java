@@ -158,11 +158,6 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
   }
 
   @Override
-  public PlannedQuery keyAnswers(PlannedQuery plan) {
-    return scope.refresh() instanceof Refresh refresh ? refresh.keys().applyTo(plan) : plan;
-  }
-
-  @Override
   public Optional<ViewDecisions> view() {
     return Optional.ofNullable(scope.refresh()).map(Refresh::decisions);
   }

@@ -36,10 +36,10 @@ public final class ViewReuse {
             && nodes.stream()
                 .filter(node -> Rels.terms(node).stream().anyMatch(Terms::hasCalls))
                 .allMatch(ViewReuse::asksTheSame);
-    if (!asksTheSame || !sites.stream().allMatch(CallSite::repeats)) {
+    if (!asksTheSame) {
       return byRows ? AnswerReuse.SAME_IDENTITIES : AnswerReuse.NOT_PROVED;
     }
-    return sites.stream().anyMatch(site -> site.keyedByRow() || site.agreement() != null)
+    return sites.stream().anyMatch(site -> site.isRandom() || site.agreement() != null)
             || RecallPlacement.find(query.rel()).isPresent()
             || nodes.stream()
                 .anyMatch(

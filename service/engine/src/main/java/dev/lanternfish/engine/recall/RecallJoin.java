@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Lists;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.Json;
-import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
@@ -103,12 +102,7 @@ public record RecallJoin(Subplans subplans, Consumer<String> remarks) implements
       case RecallSite.Eligible site
           when subplans.cache() == ModelSettings.Cache.OFF && site.followsCalls() ->
           remarkExact(site, "other calls make its rows, and model_cache is 'off'");
-      // Ranked pairs have no origin, so each refresh would buy new random answers.
-      case RecallSite.Eligible _
-          when subplans.view().isPresent()
-              && !plan.plan().callSites().stream().allMatch(call -> call.model().reuseAnswers()) ->
-          throw SqlException.unsupported(
-              "recall in a materialized view that has calls above temperature 0");
+
       case RecallSite.Eligible site -> {
         return Optional.of(site);
       }

@@ -3,12 +3,13 @@ package dev.lanternfish.engine.write;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.SqlTransaction;
+import dev.lanternfish.catalog.ViewGeneration;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.ddl.RelationCommands;
 import dev.lanternfish.engine.ddl.ViewCommands;
 import dev.lanternfish.engine.query.Refresh;
 import dev.lanternfish.engine.query.StatementScope;
-import dev.lanternfish.engine.query.ViewFiles;
+import dev.lanternfish.engine.query.ViewGenerations;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.syntax.QualifiedName;
@@ -30,16 +31,22 @@ public final class MaterializedViews {
       case DataStatement.Refresh refresh -> {
         RelationEntry view = scope.names().require(refresh.name());
         scope.require(new RequiredPrivilege.OnRelation(view, null));
-        yield Optional.of(new Refresh(scope, view));
+        yield Optional.of(
+            refresh.withData() ? Refresh.ofExisting(scope, view) : new Refresh(scope, view));
       }
       case DataStatement.CreateMaterializedView create ->
           create(scope, create, preview).map(view -> new Refresh(scope, view));
     };
   }
 
+  /** As {@link #refreshOf}, for a statement that is only checked. */
+  static Optional<Refresh> previewOf(StatementScope scope, DataStatement.Materializing statement) {
+    return refreshOf(scope, statement, true);
+  }
+
   public static List<String> explain(StatementScope scope, DataStatement.Materializing statement) {
     SqlTransaction.Mark before = scope.transaction().mark();
-    List<String> lines = refreshOf(scope, statement, true).map(Refresh::explain).orElse(List.of());
+    List<String> lines = previewOf(scope, statement).map(Refresh::explain).orElse(List.of());
     scope.transaction().rollbackTo(before);
     return lines;
   }
@@ -55,19 +62,17 @@ public final class MaterializedViews {
     if (query.reads(scope.catalog()).stream().anyMatch(RelationEntry::temporary)) {
       throw SqlException.unsupported("a materialized view of temporary tables or views");
     }
-    var files = new ViewFiles(scope.services());
-    long answers;
-    if (preview) {
-      answers = files.previewClaim(name, scope.caller().now(), scope.catalog());
-    } else {
-      answers = files.claimAnswers(name, scope.caller().now(), scope.catalog());
-      scope.transaction().changeTables().require(files.stillClaimed(answers));
+    var generations = new ViewGenerations(scope.services().catalog());
+    ViewGeneration answers =
+        generations.forNewView(name, ViewGenerations.Claimant.of(scope), scope.catalog());
+    if (!preview) {
+      generations.claim(answers, scope);
     }
-    String asker = files.earlierAsker(name, scope.ownAsker());
     relations.createStored(
         name,
         new RelationEntry.Stored(
-            new RelationEntry.Materialized(query, answers, null, true, asker, null, null)),
+            new RelationEntry.Materialized(
+                query, answers.id(), null, true, null, null, answers.earlierKeys())),
         query.columns().stream().map(ColumnDefinition::of).toList(),
         create.options());
     return Optional.of(scope.names().require(name));

@@ -162,7 +162,7 @@ public final class Writes {
   /** Fails as running the statement would, short of reading a row. Roll back afterwards. */
   public void check(DataStatement statement) {
     if (statement instanceof DataStatement.Materializing view) {
-      MaterializedViews.refreshOf(scope, view)
+      MaterializedViews.previewOf(scope, view)
           .ifPresent(refresh -> new Executions(scope).lookUpDescribed(refresh.plan()));
       return;
     }

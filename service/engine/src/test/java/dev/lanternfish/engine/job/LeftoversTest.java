@@ -35,6 +35,6 @@ class LeftoversTest {
 
     first.coordinator.collectLeftovers(later);
     assertThat(store.list(folder)).isEmpty();
-    assertThat(first.catalog.snapshot().containsAny("view-answers/")).isTrue();
+    assertThat(first.catalog.snapshot().containsAny("view-generation/")).isTrue();
   }
 }

@@ -10,9 +10,11 @@ import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.ModelEntry;
 import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.ViewGeneration;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.engine.query.ViewGenerations.Claimant;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
@@ -31,14 +33,26 @@ class ViewFilesTest {
   private final InMemoryStore store = new InMemoryStore();
   private final Catalog catalog = new Catalog(store);
   private final ViewFiles files = new ViewFiles(catalog, store);
+  private final ViewGenerations generations = new ViewGenerations(catalog);
   private final List<CacheNamespace> erased = new ArrayList<>();
 
+  /** Each statement of ana's is named after its view, and the time at which it starts. */
   private long claim(QualifiedName view, Instant now) {
-    return files.claimAnswers(view, now, new CatalogView(catalog.cached()));
+    var by = new Claimant(view.name() + now, "ana", now);
+    ViewGeneration generation = generations.forNewView(view, by, new CatalogView(catalog.cached()));
+    generations.claim(generation, by);
+    return generation.id();
   }
 
-  private List<String> collect(Instant now, String... beingMade) {
-    files.collect(now, _ -> Set.of(beingMade));
+  private long preview(QualifiedName view, String user, Instant now) {
+    return generations
+        .forNewView(view, new Claimant("other", user, now), new CatalogView(catalog.cached()))
+        .id();
+  }
+
+  private List<String> collect(Instant now, String... unfinishedJobs) {
+    generations.collect(now, _ -> Set.of(unfinishedJobs));
+    files.collect(now);
     Erasures.finish(catalog, erased::add);
     return store.list("views/").stream().map(ObjectStore.Listed::key).toList();
   }
@@ -94,26 +108,27 @@ class ViewFilesTest {
     Instant later = now.plus(Duration.ofDays(2));
 
     assertThat(collect(now)).containsExactlyInAnyOrder(replaced, current, "views/notes.txt");
-    assertThat(collect(later, "failed")).containsExactlyInAnyOrder(current, "views/notes.txt");
+    assertThat(collect(later, "failed" + now))
+        .containsExactlyInAnyOrder(current, "views/notes.txt");
     assertThat(erased).isEmpty();
 
     collect(later, "another");
     var committed = new CatalogView(catalog.snapshot());
     Model model = committed.require(Keyspace.MODELS, "m").resolve(committed);
     assertThat(erased)
-        .containsExactly(CacheNamespace.of(ViewFiles.keepingAnswers(model, failedAnswers)));
+        .containsExactly(CacheNamespace.of(ViewGenerations.keepingAnswers(model, failedAnswers)));
     long remade = claim(failed, now);
     assertThat(remade).isNotEqualTo(failedAnswers);
 
     assertThat(claim(failed, later)).isNotEqualTo(remade);
     collect(later);
-    assertThat(erased).contains(CacheNamespace.of(ViewFiles.keepingAnswers(model, remade)));
+    assertThat(erased).contains(CacheNamespace.of(ViewGenerations.keepingAnswers(model, remade)));
   }
 
   @Test
   void aViewCannotCommitAnswersThatWereCollected() {
     Instant now = Instant.now();
-    var check = files.stillClaimed(claim(new QualifiedName("public", "slow"), now));
+    var check = generations.stillClaimed(claim(new QualifiedName("public", "slow"), now));
     check.accept(catalog.snapshot());
     collect(now.plus(Duration.ofDays(2)));
     assertThatThrownBy(() -> check.accept(catalog.snapshot()))
@@ -121,14 +136,38 @@ class ViewFilesTest {
   }
 
   @Test
+  void aNewViewInheritsOnlyFromItsUsersCreateThatNeverCommitted() {
+    var view = new QualifiedName("public", "v");
+    Instant now = Instant.now();
+    long paid = claim(view, now);
+    assertThat(preview(view, "ana", now)).isEqualTo(paid);
+    assertThat(preview(view, "bo", now)).isNotEqualTo(paid);
+
+    Edit take =
+        ViewGenerations.take(
+            new CatalogView(catalog.snapshot()).list(ViewGeneration.KEYSPACE).getFirst());
+    catalog.commit(take::changeOf);
+    assertThat(preview(view, "ana", now)).isNotEqualTo(paid);
+    assertThatThrownBy(() -> catalog.commit(take::changeOf)).isInstanceOf(ConflictException.class);
+  }
+
+  @Test
+  void aClearLeavesItsAnswersOnlyToTheJobThatBoughtThem() {
+    var view = new QualifiedName("public", "v");
+    Instant now = Instant.now();
+    long paid = claim(view, now);
+    Edit clear = ViewGenerations::closeAll;
+    catalog.commit(clear::changeOf);
+    assertThat(preview(view, "ana", now)).isNotEqualTo(paid);
+    assertThat(claim(view, now)).isEqualTo(paid);
+  }
+
+  @Test
   void aPreviewLeavesAStoppedJobItsAnswers() {
     var view = new QualifiedName("public", "stopped");
     Instant submitted = Instant.now();
     long paid = claim(view, submitted);
-    assertThat(
-            files.previewClaim(
-                view, submitted.plus(Duration.ofDays(2)), new CatalogView(catalog.cached())))
-        .isNotEqualTo(paid);
+    assertThat(preview(view, "ana", submitted.plus(Duration.ofDays(2)))).isNotEqualTo(paid);
     assertThat(claim(view, submitted)).isEqualTo(paid);
   }
 }

@@ -108,6 +108,10 @@ public final class TextScanner implements Scanner {
 
   @Override
   public PageSource open(Scan scan, Split split) {
+    return NumberedLines.addTo(scan, split, own -> read(own, split));
+  }
+
+  private PageSource read(Scan scan, Split split) {
     ScanSource.Files source = (ScanSource.Files) scan.source();
     TextReading reading = new TextReading(scan, FileColumns.options(source));
     return split.length() == split.file().bytes()

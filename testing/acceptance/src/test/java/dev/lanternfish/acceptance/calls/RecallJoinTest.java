@@ -260,12 +260,12 @@ class RecallJoinTest {
 
     sql.run(
         "CREATE MODEL warm WITH (gateway = 'main', kind = 'chat', name = 'quill', temperature = 0.7)");
-    assertThatThrownBy(
-            () ->
-                sql.run(
-                    "CREATE MATERIALIZED VIEW replies AS "
-                        + JOIN.replace("t.id", "ai_complete(body, model => 'warm')")))
-        .hasFieldOrPropertyWithValue("SQLState", "0A000");
+    sql.run(
+        "CREATE MATERIALIZED VIEW replies AS "
+            + JOIN.replace("tickets", "fed").replace("t.id", "ai_complete(body, model => 'warm')"));
+    cluster.gateway().reset();
+    sql.run("REFRESH MATERIALIZED VIEW replies");
+    assertThat(inputs()).isZero();
   }
 
   @Test

@@ -27,7 +27,6 @@ class RacedCallsTest {
   }
 
   @Test
-  @KnownBug("Z4203")
   void randomAnswersAreReused() throws Exception {
     assertThat(answersBought("drawn", 0.7, "true", "OPTIMIZE drawn"))
         .isEqualTo(FILES * ROWS_PER_FILE);

@@ -3,15 +3,20 @@ package dev.lanternfish.acceptance.execution;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.acceptance.execution.RandomAnswerQueries.Generated;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,7 +31,16 @@ class RandomAnswersOfViewsTest {
   @AutoClose private static final TestCluster cluster = TestCluster.start(2, 1).withModels(2000);
   private static final Rig rig = new Rig(cluster);
 
+  @AutoClose private static final NumberingGateway numbers = new NumberingGateway();
   @AutoClose private Sql sql;
+
+  @BeforeAll
+  static void createSources() throws Exception {
+    try (Sql sql = cluster.connect()) {
+      numbers.createModel(sql);
+      RandomAnswerQueries.createSources(sql, cluster.dir());
+    }
+  }
 
   @BeforeEach
   void connect() throws Exception {
@@ -139,7 +153,6 @@ class RandomAnswersOfViewsTest {
   }
 
   @Test
-  @KnownBug("Z4463")
   void anAnswerAboutACorrelatedUnionIsKept() throws Exception {
     createTables();
     String union = "SELECT n FROM d WHERE n = s.k UNION SELECT n FROM d WHERE n = s.k + 1";
@@ -150,6 +163,92 @@ class RandomAnswersOfViewsTest {
     sql.run("OPTIMIZE s");
 
     assertThat(callsOf("REFRESH MATERIALIZED VIEW jokes")).isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void eachRowOfAGeneratedViewKeepsAnAnswerOfItsOwn(int seed) throws Exception {
+    var queries = new RandomAnswerQueries(seed, cluster.dir());
+    for (int i = 0; i < 8; i++) {
+      Generated query = queries.next(sql);
+      long before = numbers.replies();
+      sql.run("CREATE MATERIALIZED VIEW jokes AS " + query.asking(NumberingGateway.MODEL, "view"));
+      List<List<String>> rows = sql.rows("SELECT a FROM jokes");
+      assertThat(rows).as(query.sql()).hasSize((int) query.rows()).doesNotHaveDuplicates();
+
+      // The other rows move to a new file, and the view must compute all of its own again.
+      sql.run("INSERT INTO keys_a VALUES (99); OPTIMIZE keys_a; DELETE FROM keys_a WHERE k = 99");
+      sql.run("REFRESH MATERIALIZED VIEW jokes WITH NO DATA; REFRESH MATERIALIZED VIEW jokes");
+
+      assertThat(sql.rows("SELECT a FROM jokes"))
+          .as(query.sql())
+          .containsExactlyInAnyOrderElementsOf(rows);
+      assertThat(numbers.replies() - before).as(query.sql()).isEqualTo(query.rows());
+      sql.run("DROP MATERIALIZED VIEW jokes");
+    }
+  }
+
+  /** Each view shows those of three rows that {@code shown} lists. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void noAnswerShowsInTwoViewsOrReturnsOnceReplaced(int seed) throws Exception {
+    var random = new Random(seed);
+    sql.run("CREATE SCHEMA lives%1$d; SET search_path = lives%1$d".formatted(seed));
+    sql.run(
+        "CREATE TABLE items AS SELECT generate_series(1, 3) AS n; CREATE TABLE shown AS TABLE items");
+    // By name, the answer that each of a view's rows has had since they were last replaced.
+    Map<String, Map<String, String>> views = new HashMap<>();
+    Set<String> seen = new HashSet<>();
+
+    for (int step = 0; step < 30; step++) {
+      String name = "v" + random.nextInt(2);
+      String other = name.equals("v0") ? "v1" : "v0";
+      int action = random.nextInt(5);
+      sql.run(
+          "TRUNCATE shown; INSERT INTO shown SELECT n FROM items WHERE n <> " + random.nextInt(4));
+      if (!views.containsKey(name)) {
+        sql.run(
+            "CREATE MATERIALIZED VIEW %s AS SELECT n, ai_complete('Pick', model => '%s') FROM items WHERE n IN (TABLE shown)"
+                .formatted(name, NumberingGateway.MODEL));
+        views.put(name, new HashMap<>());
+      } else if (action == 0) {
+        sql.run("DROP MATERIALIZED VIEW " + name);
+        views.remove(name);
+      } else if (action == 1 && !views.containsKey(other)) {
+        sql.run("ALTER MATERIALIZED VIEW %s RENAME TO %s".formatted(name, other));
+        views.put(other, views.remove(name));
+      } else if (action == 2) {
+        sql.run(
+            "SET model_cache = 'off'; REFRESH MATERIALIZED VIEW %s; RESET model_cache"
+                .formatted(name));
+        views.put(name, new HashMap<>());
+      } else {
+        sql.run("REFRESH MATERIALIZED VIEW " + name);
+      }
+
+      for (var view : views.entrySet()) {
+        for (List<String> row : sql.rows("TABLE " + view.getKey())) {
+          String kept = view.getValue().putIfAbsent(row.getFirst(), row.getLast());
+          assertThat(kept == null ? seen.add(row.getLast()) : kept.equals(row.getLast()))
+              .as("at step %d, %s shows %s, and had %s", step, view.getKey(), row, kept)
+              .isTrue();
+        }
+      }
+    }
+  }
+
+  @Test
+  void aCreateThatFailedLeavesItsAnswersToTheNext() throws Exception {
+    String create =
+        "CREATE MATERIALIZED VIEW jokes AS SELECT n, %s FROM generate_series(1, 3) n"
+            .formatted(JOKE);
+    assertThat(callsOf("BEGIN; %s; ROLLBACK".formatted(create))).isEqualTo(3);
+    assertThat(callsOf(create)).isZero();
+    assertThat(
+            callsOf(
+                "BEGIN; DROP MATERIALIZED VIEW jokes; %1$s; DROP MATERIALIZED VIEW jokes; %1$s; COMMIT"
+                    .formatted(create)))
+        .isEqualTo(6);
   }
 
   @Test

@@ -420,7 +420,6 @@ class MovedCallsTest {
   }
 
   @Test
-  @KnownBug("Z3580")
   void aViewsLimitStopsRandomAnswersThatAJoinHolds() throws Exception {
     sql.run(
         "CREATE MATERIALIZED VIEW drawn_view AS SELECT id FROM many WHERE id IN (SELECT id FROM notes WHERE ai_filter(body, 'Is it?', model => 'warm')) ORDER BY body LIMIT 10");

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.acceptance.execution.HalfDoneJob;
+import dev.lanternfish.acceptance.execution.NumberingGateway;
+import dev.lanternfish.acceptance.execution.RandomAnswerQueries;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.ClusterShape;
 import dev.lanternfish.cluster.Member;
@@ -20,6 +23,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -39,6 +43,9 @@ class RestoredStoreTest {
   private static final int LOGINS = 5;
   private static final String STRAY = "answers/v1/0123456789abcdef/";
 
+  private static final List<HalfDoneJob> generated = new ArrayList<>();
+
+  @AutoClose private static final NumberingGateway numbers = new NumberingGateway();
   @TempDir private static Path folder;
   @AutoClose private static TestCluster original;
   @AutoClose private static TestCluster restored;
@@ -60,6 +67,13 @@ class RestoredStoreTest {
           "CREATE MATERIALIZED VIEW digest AS SELECT ai_complete('[tag:view] ' || id) FROM tickets");
       before.run(
           "SUBMIT JOB finished AS CREATE TABLE copied AS TABLE tickets; WAIT FOR JOB finished");
+      numbers.createModel(before);
+      RandomAnswerQueries.createSources(before, folder);
+      var queries = new RandomAnswerQueries(5, folder);
+      for (int i = 0; i < 5; i++) {
+        generated.add(
+            HalfDoneJob.creatingTable(before, "generated" + i, queries.next(before), numbers));
+      }
       before.run("SET max_model_calls = " + ROWS / 2);
       stopHalfway(
           before,
@@ -145,6 +159,13 @@ class RestoredStoreTest {
   }
 
   @Test
+  void generatedJobsFindTheirRandomAnswers() throws SQLException {
+    for (HalfDoneJob job : generated) {
+      job.assertFinishesWithItsAnswers(sql);
+    }
+  }
+
+  @Test
   void aJobInTheHistoryKeepsItsName() throws SQLException {
     assertThat(sql.rows("SELECT name, rows FROM system.job_history"))
         .containsExactly(List.of("finished", "100"));
@@ -173,7 +194,6 @@ class RestoredStoreTest {
   }
 
   @Test
-  @KnownBug("Z328")
   void aJobFindsTheSamplesOfTheRowsThatItStaged() throws SQLException {
     assertKeepsItsSamples("grouped");
   }

@@ -10,20 +10,21 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
-import dev.lanternfish.planner.algebra.OriginDraws;
+import dev.lanternfish.planner.keys.EarlierViewKeys;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Which files keep the keys of 0.4.0, whose last refresh was at the time 10. */
-class RandomAnswerKeysTest {
+class EarlierAnswersTest {
   private static ScanSource.File file(String path, long written) {
     return new ScanSource.File(path, 1, written);
   }
 
   private static void assertKnown(FilesKnownByName known, String... paths) {
     assertThat(known.paths())
-        .containsExactlyInAnyOrderElementsOf(Stream.of(paths).map(OriginDraws::pathHash).toList());
+        .containsExactlyInAnyOrderElementsOf(
+            Stream.of(paths).map(EarlierViewKeys::pathHash).toList());
   }
 
   @Test
@@ -33,30 +34,30 @@ class RandomAnswerKeysTest {
     var scan = new Rel.Scan(source, List.of(text), List.of(0));
     Term list = new Term.Subquery(Term.Subquery.Kind.ARRAY, scan, text);
 
-    assertThat(RandomAnswerKeys.scans(new Query(Rel.ONE_ROW, List.of(list)))).containsExactly(scan);
+    assertThat(EarlierAnswers.scans(new Query(Rel.ONE_ROW, List.of(list)))).containsExactly(scan);
   }
 
   @Test
   void theFirstRefreshLeavesOutOnlyNewerNamesakes() {
     var files = List.of(file("1/a", 5), file("2/a", 10), file("3/a", 11), file("3/b", 11));
 
-    assertKnown(RandomAnswerKeys.first(List.of(files), 10), "1/a", "2/a", "3/b");
+    assertKnown(EarlierAnswers.first(List.of(files), 10), "1/a", "2/a", "3/b");
   }
 
   @Test
   void aLaterFileIsNeverAddedAndCostsItsNamesakeNothing() {
-    FilesKnownByName known = RandomAnswerKeys.first(List.of(List.of(file("1/a", 5))), 10);
+    FilesKnownByName known = EarlierAnswers.first(List.of(List.of(file("1/a", 5))), 10);
     var files = List.of(file("0/a", 3), file("1/a", 20), file("1/b", 3));
 
-    assertKnown(RandomAnswerKeys.next(known, List.of(files)), "1/a");
+    assertKnown(EarlierAnswers.next(known, List.of(files)), "1/a");
   }
 
   @Test
   void aNamesakeGoesWhenItIsRewrittenButNotWhileItIsAway() {
     var before = List.of(file("1/a", 5), file("2/a", 5), file("3/a", 5));
-    FilesKnownByName known = RandomAnswerKeys.first(List.of(before), 10);
+    FilesKnownByName known = EarlierAnswers.first(List.of(before), 10);
     var files = List.of(file("2/a", 5), file("3/a", 20));
 
-    assertKnown(RandomAnswerKeys.next(known, List.of(files)), "1/a", "2/a");
+    assertKnown(EarlierAnswers.next(known, List.of(files)), "1/a", "2/a");
   }
 }

@@ -13,11 +13,11 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
- * Numbers a scan's rows by where they lie in their files, in an extra last column that only a call
- * operator reads. A replay gives each row the same number, and so finds the random answer that it
- * paid for.
+ * Computes the keys under which a job of a release before 0.6.0 stored its random answers. It
+ * numbers a scan's rows by where they lie in their files, in an extra last column that only a call
+ * operator reads.
  */
-public final class RowKeys {
+public final class EarlierRowKeys {
   private final int fragment;
   private final UnaryOperator<String> lastingName;
   private long next;
@@ -25,12 +25,12 @@ public final class RowKeys {
   /**
    * @param lastingName gives a file's URI a name that stays when the store is moved
    */
-  public RowKeys(int fragment, UnaryOperator<String> lastingName) {
+  public EarlierRowKeys(int fragment, UnaryOperator<String> lastingName) {
     this.lastingName = lastingName;
     this.fragment = fragment;
   }
 
-  /** Whether a node's rows go straight to calls above temperature 0. */
+  /** Whether a node's rows go straight to such a job's random calls. */
   public static boolean areWanted(Fragment fragment, PlanNode node) {
     return fragment
         .root()
@@ -39,7 +39,9 @@ public final class RowKeys {
             above ->
                 above instanceof ModelCall call
                     && call.input() == node
-                    && call.asks().stream().anyMatch(ask -> !ask.site().model().reuseAnswers()));
+                    && call.asks().stream()
+                        .anyMatch(
+                            ask -> ask.site().earlierKeys() && !ask.site().model().isOfView()));
   }
 
   public void startPart(String file, long offset) {
