@@ -27,4 +27,6 @@ A developer (a model that sees pictures) read two pictures and one rendered PDF 
 
 The fake model reads the pixels too, by a coarse font of its own. The digits are nowhere else in the request.
 
+A gateway that answered with Tesseract's reading passed both proofs on a running cluster. With the proof switched off, 46 of the 50 seeds of `SightTest`'s oracle fail.
+
 **Left.** A gateway can go blind between proofs, or be blind behind only some of its backends. No client can exclude that. A gateway may also pass one picture and drop a second, or pass PNG and drop another format.

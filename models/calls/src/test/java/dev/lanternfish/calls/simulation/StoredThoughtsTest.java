@@ -90,6 +90,24 @@ class StoredThoughtsTest extends Simulated {
     assertThat(declared.stats().calls()).isEqualTo(5);
   }
 
+  /** A second run of one job finds the first's random answers, as a refresh finds a view's. */
+  @Test
+  void aRandomAnswerIsNeverPassedOver() {
+    gateway.thought = "Hm.</think>";
+    gateway.neverRepeats = true;
+    Run first = world.job(rows("row", 20)).with(it -> it.thoughtEnd = NONE);
+    Run second = world.job(first.texts).with(it -> it.id = first.id);
+    second.resumes = 1;
+    for (Run run : List.of(first, second)) {
+      run.reuseAnswers = false;
+      run.finish();
+      world.time.run(10);
+    }
+
+    assertThat(second.outcomes).hasSize(20).isEqualTo(first.outcomes);
+    assertThat(gateway.arrivals).hasSize(20);
+  }
+
   @Test
   void aModelThatAlwaysThinksStopsAJobThatNamesBothDeclarations() {
     gateway.thought = "<ponder>Hm.</ponder>";
