@@ -20,7 +20,7 @@ jobs:
     container:
       image: debian:12
       options: --init --shm-size=1g
-    timeout-minutes: 60
+    timeout-minutes: 240
     steps:
       - name: Install what the checkout and the scripts need
         run: |

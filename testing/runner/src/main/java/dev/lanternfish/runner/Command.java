@@ -12,6 +12,8 @@ record Command(List<String> words, Path folder) {
   /** A test has its own timeout. This one ends a process that ignores it. */
   private static final int LIMIT_HOURS = 1;
 
+  private static boolean ending;
+
   /** Adds its output and the CPU time it took to the log. Any status but 0 is one failure. */
   Counts run(Path log) throws IOException, InterruptedException {
     // Linux shares the cores among sessions first. In a session of its own, a class with few busy
@@ -26,12 +28,26 @@ record Command(List<String> words, Path folder) {
             .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
     builder.environment().put("AWS_EC2_METADATA_DISABLED", "true");
     builder.environment().put("TIMEFORMAT", "CPU time: %1U s user, %1S s system");
-    Process process = builder.start();
+    Process process = start(builder);
     if (!process.waitFor(LIMIT_HOURS, TimeUnit.HOURS)) {
       process.descendants().toList().forEach(ProcessHandle::destroyForcibly);
       return Counts.failure("did not end within an hour");
     }
     int status = process.exitValue();
     return status == 0 ? Counts.NONE : Counts.failure("exited with status " + status);
+  }
+
+  /** Ends every command, and lets no other start. Ctrl-C does not reach their sessions. */
+  static synchronized void endAll() {
+    ending = true;
+    ProcessHandle.current().descendants().toList().forEach(ProcessHandle::destroy);
+  }
+
+  private static synchronized Process start(ProcessBuilder builder)
+      throws IOException, InterruptedException {
+    if (ending) {
+      throw new InterruptedException();
+    }
+    return builder.start();
   }
 }

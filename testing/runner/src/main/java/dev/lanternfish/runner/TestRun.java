@@ -42,13 +42,7 @@ final class TestRun {
 
   static void main(String[] arguments)
       throws IOException, InterruptedException, ExecutionException {
-    // The parts have sessions of their own, which Ctrl-C does not reach.
-    Runtime.getRuntime()
-        .addShutdownHook(
-            new Thread(
-                () -> {
-                  ProcessHandle.current().descendants().toList().forEach(ProcessHandle::destroy);
-                }));
+    Runtime.getRuntime().addShutdownHook(new Thread(Command::endAll));
     System.exit(new TestRun(Arrays.asList(arguments)).run() ? 0 : 1);
   }
 
