@@ -308,7 +308,7 @@ class LoadRecordTest {
   @CsvSource({
     "id old new, id new, new",
     "id a b, b id a, a",
-    "id a a_2 a_3 b, id a b, a a_2",
+    "id a a_2 a_3 b, id a a b, a a_2",
     "id a, id a b, a"
   })
   void aColumnThatIsNotReadStopsNoLoad(String earlier, String header, String read)

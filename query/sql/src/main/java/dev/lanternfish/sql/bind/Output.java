@@ -60,7 +60,7 @@ record Output(Rel rel, List<Field> fields) {
           "table \"%s\" has %d columns available but %d columns specified"
               .formatted(table, fields.size(), names.size()));
     }
-    FileStars.requirePlaces(fields.subList(0, names.size()), "a list of aliases");
+    FileStars.requirePlaces(fields.subList(0, names.size()), names, "a list of aliases");
     List<Field> renamed = new ArrayList<>(fields);
     for (int i = 0; i < names.size(); i++) {
       renamed.set(i, new Field(names.get(i), fields.get(i).value()));

@@ -88,7 +88,8 @@ final class PredicateBinder {
   private Term isDistinct(Term left, Term right) {
     Term bareNull = Terms.nullOf(SqlType.UNKNOWN);
     if (left.equals(bareNull) || right.equals(bareNull)) {
-      return Terms.not(Terms.isNull(typing.typed(left.equals(bareNull) ? right : left)));
+      Term tested = typing.typed(left.equals(bareNull) ? right : left);
+      return Terms.not(Terms.isNull(typing.emptyAsNull(tested)));
     }
     List<Term> operands =
         typing.unify("IS DISTINCT FROM", typing.call("=", left, right).arguments());

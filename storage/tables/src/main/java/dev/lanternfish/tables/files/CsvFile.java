@@ -263,7 +263,7 @@ final class CsvFile implements TextFile {
     List<String> all = Lists.transform(columns, Column::name);
     int[] positions = all.stream().mapToInt(names::indexOf).toArray();
     if (!names.isEmpty()) {
-      checkHeader(wanted, withoutRepeats(all));
+      checkHeader(wanted);
     }
     int[] exact =
         wanted.read().stream()
@@ -296,15 +296,19 @@ final class CsvFile implements TextFile {
     };
   }
 
-  private void checkHeader(Wanted wanted, List<String> distinct) {
+  private void checkHeader(Wanted wanted) {
     if (settled.flag("only_new", false)) {
-      wanted
-          .expected()
-          .check(
-              "line " + headerLine + ": the header",
-              withoutRepeats(names),
-              name -> distinct.contains(name) && !names.contains(name),
-              "");
+      // A name that comes once more than in earlier files is no new name.
+      List<String> own =
+          IntStream.range(0, names.size())
+              .filter(
+                  i ->
+                      i >= written.size()
+                          || written.get(i).isEmpty()
+                          || written.get(i).equals(names.get(i)))
+              .mapToObj(names::get)
+              .toList();
+      wanted.expected().check("line " + headerLine + ": the header", own, this::mayLack, "");
       return;
     }
     // An export may gain or lose columns. One that does both is more likely another kind of file.

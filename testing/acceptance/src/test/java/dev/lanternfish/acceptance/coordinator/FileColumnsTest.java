@@ -248,6 +248,8 @@ class FileColumnsTest {
         "INSERT INTO t SELECT *, current_date FROM @",
         "WITH n AS (SELECT * FROM @) INSERT INTO t SELECT * FROM n ORDER BY id",
         "INSERT INTO t SELECT * FROM @ UNION ALL SELECT 3, 'x', 'y'",
+        "SELECT * FROM @ n (id, subject, body)",
+        "CREATE TEMP TABLE u (id, subject, body) AS SELECT * FROM @",
         "SELECT id, subject, body FROM t UNION ALL SELECT * FROM @"
       })
   void aPlainStarMayNotPutAColumnInItsNamesakesPlace(String statement) throws Exception {
@@ -290,6 +292,17 @@ class FileColumnsTest {
   }
 
   @Test
+  void aRepeatedNameIsNotNewThoughANumberedOneCanBeRenamed() throws Exception {
+    String load = over("INSERT INTO t SELECT id, line, line_2 FROM @", "csv", ONLY_NEW);
+    arrive("1", "id,line,line_2,tag~1,a,b,x");
+    sql.run(load);
+    arrive("2", "id,line,tag,tag~2,c,x,y");
+    sql.run(load);
+    arrive("3", "id,line,line2~3,d,e");
+    assertFails(sql, load, "22P04").hasMessageContaining("optional_columns => 'line_2'");
+  }
+
+  @Test
   void aFileThatWaitsDoesNotMakeItsNamesFamiliar() throws Exception {
     String load = over("INSERT INTO t SELECT id, body FROM @ WHERE day < ", "json", ONLY_NEW);
     arrive("day=1/a", "{'id': 1, 'body': 'a'}");
@@ -322,6 +335,7 @@ class FileColumnsTest {
       textBlock =
           """
           '2026-01-02T03:04:05Z' | v IS NULL
+          '2026-01-02T03:04:05Z' | v IS DISTINCT FROM NULL
           '2026-01-02T03:04:05Z' | v::timestamptz
           '2026-01-02T03:04:05Z' | date_trunc('day', v)
           '2026-01-02T03:04:05Z' | v < '2027-01-01'
