@@ -32,13 +32,13 @@ We ran the old tests unchanged against the new rules. Of the 230 cases of `Compo
 Most read the call through a `WITH` query twice, or tested a folder above it. They had been written to defeat the inference, so that share says little about real loads. All of `OnlyNewTest` passed unchanged.
 
 `LoadOracleTest` generates statements, arrivals, jobs and transactions. It compares each load with a plain read of the files that its conditions pass, and again after the other tables are filled and the clock has moved on.
+With the refusal of joins taken out of both the engine and the generator, that second comparison alone failed 11 of its 24 seeds.
 
 ## What the first draft of the rules missed
 
 - **`'today'` is the clock.** The binder folds it to a constant, which would pass for an immutable test. In a load it now stays a cast.
 - **A duplicate's key can depend on a table.** After a `LEFT JOIN`, `DISTINCT ON (c.id)` collapses all orders whose customers are late. Such a key needs the option.
 - **A stale `now()` need not drop a row to do harm.** `min(v) FILTER (WHERE since <= now())` or a `LEFT JOIN` on `valid_from <= now()` stores NULL for a file that came after `BEGIN`. 0.5.0 caught most of these by the file's time. They must now come first in their transaction, with or without the option.
-- **The option found in a large JSON file is not the user's.** Recording it as `records` failed the next load of the same statement, so the record has what the call says.
 - **A feed that begins to wrap its rows** would fail for ever on its older files once `records` is added. `on_change => 'skip'` passes over files that were read whole, but never over one of which another array was read.
 
 ## Cost

@@ -125,6 +125,40 @@ class LoadRecordTest {
             node.read(node.files("csv", drop)).stream().map(List::getFirst).sorted().toList());
   }
 
+  private Load chooseArray(Warehouse on, String records, LoadRecord record) {
+    var options = new TextOptions(Map.of("only_new", "true", "records", records), ZoneOffset.UTC);
+    return on.storage.loads().choose(new Loads.Call("json", drop.toString(), options), record);
+  }
+
+  @Test
+  void mergedSegmentsKeepTheArrayOfEachFile() throws IOException {
+    Path all = drop;
+    List<String> arrays = List.of("eu", "us");
+    int loads = 20;
+    for (int i = 0; i < loads; i++) {
+      drop = Files.createDirectory(all.resolve("load" + i));
+      Files.writeString(drop.resolve("a"), "{\"eu\": [{\"id\": 1}], \"us\": [{\"id\": 2}]}");
+      String array = arrays.get(i % 2);
+      node.commit(
+          work -> work.recordLoads(T, List.of(chooseArray(node, array, work.loadRecord(T)))));
+    }
+
+    Warehouse cold = new Warehouse(store);
+    try (Transaction work = cold.tables.begin()) {
+      LoadRecord record = work.loadRecord(T);
+      assertThat(record.segments()).hasSizeLessThan(loads);
+      for (int i = 0; i < loads; i++) {
+        drop = all.resolve("load" + i);
+        String other = arrays.get(1 - i % 2);
+        assertThat(chooseArray(cold, arrays.get(i % 2), record).recordsNothing()).isTrue();
+        assertFails(
+            () -> chooseArray(cold, other, record),
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            other);
+      }
+    }
+  }
+
   @Test
   void aChangedFileFailsUnlessItIsSkippedOrReloadedOnce() throws IOException {
     Path file = arrive(1);
