@@ -29,4 +29,4 @@ The fake model reads the pixels too, by a coarse font of its own. The digits are
 
 A gateway that answered with Tesseract's reading passed both proofs on a running cluster. With the proof switched off, 46 of the 50 seeds of `SightTest`'s oracle fail.
 
-**Left.** A gateway can go blind between proofs, or be blind behind only some of its backends. No client can exclude that. A gateway may also pass one picture and drop a second, or pass PNG and drop another format.
+**Left.** A gateway can go blind between proofs, or be blind behind only some of its backends. No client can exclude that. The old check did catch one such case, a gateway whose bill dropped as it went blind, and the script of Z2150 that shows it now fails. A gateway may also pass one picture and drop a second, or pass PNG and drop another format.
