@@ -1,7 +1,7 @@
 # Z4520. Of two older views that were made under one name, the second to refresh buys its random answers again
 Status: fixed
 Found by: an independent tester (a model), on the mend of Z4464
-Test: `Format4UpgradeTest.aViewBuysRandomAnswersOnlyForItsNewRows`
+Test: `OldEntriesTest.viewsThatShareAnswersEachKeepTheirOwnListOfFiles`
 
 Under 0.4.0 a view was created and renamed, and another was created under its first name. After the upgrade, the second to refresh bought and replaced all 20 of its answers. No release had this.
 

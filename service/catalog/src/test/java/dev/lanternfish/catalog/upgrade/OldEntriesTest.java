@@ -1,13 +1,18 @@
 package dev.lanternfish.catalog.upgrade;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogEntry;
+import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.Provenance;
+import dev.lanternfish.catalog.RelationEntry.EarlierKeys;
+import dev.lanternfish.catalog.RelationEntry.FilesKnownByName;
+import dev.lanternfish.catalog.ViewGeneration;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.catalog.Catalog;
@@ -19,6 +24,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -65,6 +71,47 @@ class OldEntriesTest {
         .isTrue();
     assertThat(after(VolatilityUpgrade::changeOf, stable).at("/body/unstable").asBoolean())
         .isFalse();
+  }
+
+  @Test
+  void aViewsAnswersGoToNoNewViewButThatOfTheJobWhichBeganIt() {
+    String answers =
+        "{'view': 'public/%s', 'generation': %d, 'claimed': '2027-01-01T00:00:00Z', 'byRow': true}";
+    put("view-answers/public/dropped", answers.formatted("dropped", -1));
+    put("view-answers/public/begun", answers.formatted("begun", -2));
+    put("job/j", "{'name': 'j', 'queryId': 'q', 'state': 'FAILED'}");
+    put("job-definition/j", "{'sql': 'CREATE MATERIALIZED VIEW begun AS SELECT 1'}");
+
+    var upgraded = new CatalogView(catalog.with(RandomAnswersUpgrade.changeOf(catalog)));
+
+    assertThat(upgraded.list(ViewGeneration.KEYSPACE))
+        .extracting(
+            ViewGeneration::id,
+            ViewGeneration::state,
+            ViewGeneration::statement,
+            ViewGeneration::earlierKeys)
+        .containsExactlyInAnyOrder(
+            tuple(-1L, ViewGeneration.State.TAKEN, "", null),
+            tuple(-2L, ViewGeneration.State.CLOSED, "q", new EarlierKeys(3, null)));
+  }
+
+  /** Two views of 0.4.0 that were made under one name, of which 0.5.0 has refreshed the first. */
+  @Test
+  void viewsThatShareAnswersEachKeepTheirOwnListOfFiles() {
+    String first = Keyspace.RELATIONS.key("public/first");
+    String second = Keyspace.RELATIONS.key("public/second");
+    put(
+        "view-answers/public/second",
+        "{'view': 'public/second', 'generation': -1, 'claimed': '2027-01-01T00:00:00Z', 'byRow': true}");
+    put(first, "{'body': {'view': {'answers': -1, 'knownByName': {'paths': [7], 'until': 9}}}}");
+    put(second, "{'body': {'view': {'answers': -1}}}");
+
+    assertThat(
+            Stream.of(first, second)
+                .map(key -> after(RandomAnswersUpgrade::changeOf, key).at("/body/view/earlierKeys"))
+                .map(keys -> Json.MAPPER.convertValue(keys, EarlierKeys.class)))
+        .containsExactly(
+            new EarlierKeys(3, new FilesKnownByName(List.of(7L), 9)), new EarlierKeys(3, null));
   }
 
   @Test

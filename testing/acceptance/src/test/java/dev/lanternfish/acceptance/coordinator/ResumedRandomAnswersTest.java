@@ -9,6 +9,7 @@ import dev.lanternfish.acceptance.execution.NumberingGateway;
 import dev.lanternfish.acceptance.execution.RandomAnswerQueries;
 import dev.lanternfish.acceptance.execution.RandomAnswerQueries.Generated;
 import dev.lanternfish.cli.demo.Sql;
+import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
@@ -68,9 +69,10 @@ class ResumedRandomAnswersTest {
     List<HalfDoneJob> restarted = new ArrayList<>();
     try (Sql sql = cluster.connect()) {
       for (int i = 0; i < 6; i++) {
-        HalfDoneJob.creatingTable(sql, "resumed" + i, queries.next(sql), numbers)
+        HalfDoneJob.creatingTable(sql, "resumed" + i, next(queries, i, sql), numbers)
             .assertFinishesWithItsAnswers(sql);
-        restarted.add(HalfDoneJob.creatingTable(sql, "restarted" + i, queries.next(sql), numbers));
+        restarted.add(
+            HalfDoneJob.creatingTable(sql, "restarted" + i, next(queries, i, sql), numbers));
       }
     }
     cluster.nodes().down();
@@ -80,6 +82,12 @@ class ResumedRandomAnswersTest {
         job.assertFinishesWithItsAnswers(sql);
       }
     }
+  }
+
+  private static Generated next(RandomAnswerQueries queries, int turn, Sql sql)
+      throws SQLException {
+    Generated query = queries.next(sql);
+    return turn % 2 == 0 ? query : query.underLimits();
   }
 
   /** Each job updates all of a table's rows, which a merge moves to another file meanwhile. */

@@ -24,6 +24,14 @@ public final class RandomAnswerQueries {
     public String asking(String model, String tag) {
       return sql.replace("@", "ai_complete('[tag:%s]', model => '%s')".formatted(tag, model));
     }
+
+    /** The same rows, from a job that streams them and stages none. */
+    public Generated underLimits() {
+      return new Generated(
+          "SELECT * FROM (SELECT * FROM (%s) q WHERE a <> '-' LIMIT 1000) r WHERE a <> '+' LIMIT 900"
+              .formatted(sql),
+          rows);
+    }
   }
 
   private final Random random;

@@ -1,6 +1,5 @@
 package dev.lanternfish.acceptance.store;
 
-import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -55,17 +54,6 @@ class Format4UpgradeTest extends Format3UpgradeTest {
         assertThat(sql.rows(rows)).containsAll(before).hasSize(before.size() + newRows);
         assertThat(gatewayOf(each).stats().tag(view).rowsAnswered - bought).isEqualTo(newRows);
       }
-    }
-  }
-
-  /** The view that was created as first_name has the same query, and its rows are the same. */
-  @Test
-  void aNewViewInheritsNoAnswerOfTheEarlierRelease() throws Exception {
-    try (Sql sql = connect("admin")) {
-      String create =
-          "CREATE MATERIALIZED VIEW first_name AS SELECT id, ai_summarize('[tag:renamed] ' || body, model => 'warm') AS answer FROM notes";
-      sql.run("SET model_hedging = off; SET max_model_calls = 29");
-      assertFails(sql, create, "53400");
     }
   }
 
