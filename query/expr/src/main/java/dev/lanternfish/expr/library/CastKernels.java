@@ -191,7 +191,7 @@ public final class CastKernels {
    */
   private static Object parseMoment(String text, SqlType to, StatementContext context) {
     String word = text.trim().toLowerCase(Locale.ROOT);
-    if (TimeWords.includes(word)) {
+    if (word.equals("now") || RELATIVE_DAYS.containsKey(word)) {
       TimeWords.note(context);
     }
     long now = Times.micros(context.now());

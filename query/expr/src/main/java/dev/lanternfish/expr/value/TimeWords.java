@@ -3,8 +3,8 @@ package dev.lanternfish.expr.value;
 import com.google.common.collect.MapMaker;
 import dev.lanternfish.core.statement.StatementContext;
 import java.util.Collections;
-import java.util.Locale;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /**
  * Remembers under which contexts a cast has met a text such as 'now' or 'today', whose value
@@ -15,13 +15,13 @@ public final class TimeWords {
   private static final Set<StatementContext> MET =
       Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
-  private static final Set<String> WORDS = Set.of("now", "today", "tomorrow", "yesterday");
+  private static final Pattern WORDS = Pattern.compile("(?i)now|today|tomorrow|yesterday");
 
   private TimeWords() {}
 
-  /** Whether a text is one of those words. */
-  public static boolean includes(String text) {
-    return WORDS.contains(text.trim().toLowerCase(Locale.ROOT));
+  /** Whether the text of a time, or of an array of times, has one of those words. */
+  public static boolean occurIn(String text) {
+    return WORDS.matcher(text).find();
   }
 
   public static void note(StatementContext context) {

@@ -1,6 +1,7 @@
 package dev.lanternfish.planner.load;
 
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.expr.value.TimeWords;
@@ -55,7 +56,7 @@ final class Dependences {
           case Term.ModelAnswer call ->
               of(call.arguments()).and(new Dependence(Set.of(On.MODEL), Set.of(call.written())));
           case Term.Call call -> of(call.arguments()).and(ofFunction(call));
-          case Term.Special cast when isWordForATime(cast) -> Dependence.on(On.NOW);
+          case Term.Special cast when mayCastWordForTime(cast) -> of(cast.arguments()).and(On.NOW);
           case Term.Special _, Term.Literal _, Term.ModelError _, Term.Let _ ->
               of(term.arguments());
         };
@@ -71,20 +72,26 @@ final class Dependences {
     }
     boolean readsNow =
         call.arguments().isEmpty()
-            ? isTime(call)
+            ? category(call) == Category.DATETIME
             : call.function().equals("age") && call.arguments().size() == 1;
     return readsNow ? Dependence.on(On.NOW) : Dependence.NONE;
   }
 
-  private static boolean isWordForATime(Term.Special cast) {
-    return (Logic.is(cast, Expr.Form.CAST) || Logic.is(cast, Expr.Form.ASSIGN))
-        && isTime(cast)
-        && cast.arguments().getFirst() instanceof Term.Literal(_, String text)
-        && TimeWords.includes(text);
+  /** Whether it casts a constant text that may be a word such as 'today'. */
+  private static boolean mayCastWordForTime(Term.Special cast) {
+    if (!(Logic.is(cast, Expr.Form.CAST) || Logic.is(cast, Expr.Form.ASSIGN))
+        || category(cast) != Category.DATETIME) {
+      return false;
+    }
+    Term text = cast.arguments().getFirst();
+    return text instanceof Term.Literal literal
+        ? literal.value() instanceof String written && TimeWords.occurIn(written)
+        : category(text) == Category.STRING && Terms.variables(text).isEmpty();
   }
 
-  private static boolean isTime(Term term) {
-    return Category.of(term.type()) == Category.DATETIME;
+  private static Category category(Term term) {
+    SqlType type = term.type();
+    return Category.of(type.kind() == Kind.ARRAY ? type.elementType() : type);
   }
 
   /** All that a relation reads, for its rows or for any of its values. */

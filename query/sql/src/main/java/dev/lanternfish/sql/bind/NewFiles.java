@@ -4,6 +4,8 @@ import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.type.Category;
 import dev.lanternfish.expr.value.TimeWords;
 import dev.lanternfish.plan.logical.Term;
@@ -123,11 +125,13 @@ final class NewFiles {
    * check of the plan sees that it reads the clock.
    */
   Term showingClock(Term.Literal written, Term.Literal value) {
+    SqlType type = value.type();
     return !source.calls.isEmpty()
-            && Category.of(value.type()) == Category.DATETIME
+            && Category.of(type.kind() == Kind.ARRAY ? type.elementType() : type)
+                == Category.DATETIME
             && written.value() instanceof String text
-            && TimeWords.includes(text)
-        ? new Term.Special(Expr.Form.CAST, List.of(Terms.text(text)), value.type())
+            && TimeWords.occurIn(text)
+        ? new Term.Special(Expr.Form.CAST, List.of(Terms.text(text)), type)
         : value;
   }
 

@@ -5,6 +5,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.format.TextFormat;
+import dev.lanternfish.expr.value.TimeWords;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.syntax.Expression.UntypedLiteral;
 import java.time.ZoneId;
@@ -12,7 +13,6 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 
 /**
  * The literals whose value depends on the session's time zone or clock. PostgreSQL reads those of a
@@ -20,7 +20,6 @@ import java.util.regex.Pattern;
  */
 final class TimeLiterals {
   private static final Set<Kind> READ_THE_CLOCK = Set.of(Kind.DATE, Kind.TIME, Kind.TIMESTAMP);
-  private static final Pattern RELATIVE = Pattern.compile("(?i)now|today|tomorrow|yesterday");
 
   private final Map<Term, UntypedLiteral> written = Maps.newIdentityHashMap();
   private final Map<UntypedLiteral, String> values =
@@ -46,7 +45,7 @@ final class TimeLiterals {
     SqlType type = typed.type();
     Kind kind = (type.kind() == Kind.ARRAY ? type.elementType() : type).kind();
     if (kind == Kind.TIMESTAMPTZ
-        || (READ_THE_CLOCK.contains(kind) && RELATIVE.matcher(literal.text()).find())) {
+        || (READ_THE_CLOCK.contains(kind) && TimeWords.occurIn(literal.text()))) {
       String value = TextFormat.format(type, typed.value(), zone);
       if (!values.computeIfAbsent(literal, _ -> value).equals(value)) {
         throw SqlException.unsupported("storing a literal that is read as two kinds of time");

@@ -170,6 +170,8 @@ class FilteredLoadsTest {
           @ WHERE date '1000-01-01' + 365000 * id::int < current_date                ; the clock
           @ WHERE date '1000-01-01' + 365000 * id::int < 'today'                     ; the clock
           @ WHERE date '1000-01-01' + 365000 * id::int < 'today'::text::date         ; the clock
+          @ WHERE date '1000-01-01' + 365000 * id::int < ('to' || 'day')::date       ; the clock
+          @ WHERE date '1000-01-01' + 365000 * id::int < ALL ('{today}'::date[])     ; the clock
           (SELECT *, min(id) OVER () m FROM @) n WHERE id = m                   ; other new rows
           (SELECT *, row_number() OVER (ORDER BY id) r FROM @) n WHERE r = 1    ; other new rows
           @ GROUP BY id HAVING sum(id) < 2                                      ; other new rows
