@@ -40,6 +40,7 @@ final class ModelOptions {
           "system_message",
           "thought_end",
           "vouch_for",
+          "served_as",
           "reuse_answers");
 
   private ModelOptions() {}

@@ -2,6 +2,7 @@ package dev.lanternfish.calls.batch;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.calls.request.NameVotes;
 import dev.lanternfish.calls.request.Overlap;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.ScratchFile;
@@ -20,6 +21,7 @@ import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Provider;
 import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.gateway.provider.Signature;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import dev.lanternfish.store.ObjectStore;
 import io.airlift.slice.Slices;
@@ -49,6 +51,10 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
   private final int[] lengths;
   private final int[] copies;
 
+  // A batch's lines stand in for the probes that a live call would have.
+  private final NameVotes names = new NameVotes();
+  private boolean usesOwnName;
+
   private @Nullable Prompt prompt;
   private @Nullable Delivery pending;
   private long pendingBytes;
@@ -73,6 +79,13 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
       if (reply != null) {
         offsets[request] = replies.append(Slices.wrappedBuffer(reply.body()));
         lengths[request] = reply.body().length;
+        if (model.kind() == Model.Kind.CHAT) {
+          Signature signature = provider.signature(model.gateway().api(), reply.body());
+          usesOwnName |= signature.names(model);
+          if (!signature.name().isEmpty()) {
+            names.add(signature);
+          }
+        }
       }
     }
   }
@@ -159,11 +172,17 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
     firstUnbilled = request + 1;
     if (copies[request] == 1
         && task.keepAnswers()
-        && outcome instanceof Outcome.Answered answered) {
+        && outcome instanceof Outcome.Answered answered
+        && !isByAnother(answered.signature())) {
       // A line that ran out while reasoning has just raised the cap that a live call would get.
       boolean hadRoom = line.cap() >= BatchLine.fullCap(prompt, line.texts());
       take(line, answered, hadRoom && Arrays.equals(again.post().body(), line.bodyFor(model)));
     }
+  }
+
+  /** The owners judge the rest, since they may know the model's name from live calls. */
+  private boolean isByAnother(Signature reply) {
+    return usesOwnName && !reply.name().isEmpty() && !reply.names(model);
   }
 
   /**
@@ -178,7 +197,8 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
       flush();
     }
     if (pending == null) {
-      pending = new Delivery(task.purchase(), line.question(), servedBy, new ArrayList<>());
+      boolean agreed = !usesOwnName && answered.signature().stem().equals(names.winner());
+      pending = new Delivery(task.purchase(), line.question(), servedBy, agreed, new ArrayList<>());
     }
     BitSet suspects = suspects(line, answered.results());
     for (int i = suspects.nextClearBit(0);

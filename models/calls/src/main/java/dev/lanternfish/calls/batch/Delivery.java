@@ -13,9 +13,14 @@ import org.jspecify.annotations.Nullable;
  * Some of a batch's outcomes, on their way to the stored answers.
  *
  * @param servedBy the model that the replies name, or empty
+ * @param agreed whether that is the name on which the batch's replies agree
  */
 public record Delivery(
-    BatchTask.Purchase purchase, Question question, String servedBy, List<Item> items) {
+    BatchTask.Purchase purchase,
+    Question question,
+    String servedBy,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean agreed,
+    List<Item> items) {
   public static final Method<Delivery, Void> KEEP =
       new Method<>("batches.keep", Delivery.class, Void.class, Duration.ofMinutes(5));
 

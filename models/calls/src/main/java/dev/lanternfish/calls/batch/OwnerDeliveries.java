@@ -47,7 +47,11 @@ public final class OwnerDeliveries implements Delivery.Sink {
                         part.getKey(),
                         Delivery.KEEP,
                         new Delivery(
-                            all.purchase(), all.question(), all.servedBy(), part.getValue()))));
+                            all.purchase(),
+                            all.question(),
+                            all.servedBy(),
+                            all.agreed(),
+                            part.getValue()))));
   }
 
   @Override

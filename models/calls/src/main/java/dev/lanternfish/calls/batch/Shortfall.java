@@ -76,6 +76,7 @@ public final class Shortfall {
         .add(key.shard());
     if (drafts.get(site) instanceof Draft last
         && (last.bytes + text.length > form.mostBytes()
+            || form.goesAlone(text.length)
             || !last.prompt.question().equals(form.prompt().question()))) {
       endDraft(site);
     }
@@ -83,7 +84,7 @@ public final class Shortfall {
     draft.keys.add(key);
     draft.texts.add(text);
     draft.bytes += text.length;
-    if (draft.keys.size() >= form.mostRows()) {
+    if (draft.keys.size() >= form.mostRows() || form.goesAlone(text.length)) {
       endDraft(site);
     }
   }

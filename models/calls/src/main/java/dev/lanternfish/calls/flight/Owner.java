@@ -7,6 +7,7 @@ import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.calls.input.InputReader;
 import dev.lanternfish.calls.outcomes.Homes;
 import dev.lanternfish.calls.request.RemoteModel;
+import dev.lanternfish.calls.request.ServedName;
 import dev.lanternfish.calls.send.Senders;
 import dev.lanternfish.calls.send.Transmitter;
 import dev.lanternfish.calls.spending.Account;
@@ -21,9 +22,11 @@ import dev.lanternfish.cluster.Resource;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Deferral;
+import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.gateway.provider.Signature;
 import dev.lanternfish.net.Link;
 import io.airlift.slice.Slice;
 import java.util.HashMap;
@@ -92,10 +95,13 @@ public final class Owner {
             new Senders(loop, cluster, resources.transmitters(), resources.storage()::isImpaired),
             inputs,
             cluster.membership(),
-            model ->
-                remoteModels.computeIfAbsent(
-                    List.of(model.gateway().name(), model.gateway().url(), model.remoteName()),
-                    _ -> new RemoteModel()));
+            this::remoteModel);
+  }
+
+  private RemoteModel remoteModel(Model model) {
+    return remoteModels.computeIfAbsent(
+        List.of(model.gateway().name(), model.gateway().url(), model.remoteName()),
+        _ -> new RemoteModel());
   }
 
   /** Any thread. */
@@ -109,6 +115,13 @@ public final class Owner {
   }
 
   public CompletableFuture<Void> keep(Delivery delivery) {
+    if (isByAnother(delivery)) {
+      LOG.warn(
+          "A batch's replies for model {} are not used, since they name {}; see served_as",
+          delivery.purchase().model().name(),
+          delivery.servedBy());
+      return CompletableFuture.completedFuture(null);
+    }
     var answers =
         new StatementAnswers(
             services.answers(),
@@ -116,6 +129,14 @@ public final class Owner {
             room.new Share(),
             delivery.purchase().model());
     return new BatchAnswers(delivery, answers, flights).keep();
+  }
+
+  private boolean isByAnother(Delivery delivery) {
+    Model model = delivery.purchase().model();
+    ServedName served = remoteModel(model).servedName(model);
+    return model.kind() == Model.Kind.CHAT
+        && !served.admits(new Signature(delivery.servedBy(), false), model)
+        && !(delivery.agreed() && served.isOpen(model));
   }
 
   /** The ids of the surveys that its statements are part of. */

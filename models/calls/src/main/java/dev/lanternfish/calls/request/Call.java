@@ -96,6 +96,9 @@ public abstract class Call extends Chain.Element<Call> {
   /** A server had no room for it, perhaps only because of other open requests. */
   boolean crowdedOut;
 
+  /** It has had the one retry that {@link Result.Failure#SCHEMA_NOT_MET} is worth. */
+  boolean missedSchema;
+
   /** Until then it is taken to be failing for its size, like every request so long. */
   long clearedUntil = Long.MIN_VALUE;
 

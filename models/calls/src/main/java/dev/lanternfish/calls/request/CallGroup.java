@@ -23,6 +23,9 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   interface Listener {
     void sent(CallGroup group, long now);
 
+    /** If so, it will end the request again, or abort it. */
+    boolean holdsBack(CallGroup group, Outcome outcome, long now);
+
     void ended(CallGroup group, Outcome outcome, long now);
 
     void lost(CallGroup group, String cause, long now);
@@ -69,6 +72,7 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   private @Nullable Handle handle;
   private int needed;
   private boolean inherited;
+  private boolean heldBack;
 
   CallGroup(
       List<Call> calls,
@@ -207,7 +211,11 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
 
   @Override
   public void ended(Outcome outcome, long now) {
-    end(() -> listener.ended(this, outcome, now));
+    handle = null;
+    heldBack = listener.holdsBack(this, outcome, now);
+    if (!heldBack) {
+      end(() -> listener.ended(this, outcome, now));
+    }
   }
 
   @Override
@@ -226,6 +234,8 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
     if (handle != null) {
       handle.abort();
       end(() -> listener.aborted(this));
+    } else if (heldBack) {
+      end(() -> listener.aborted(this));
     }
   }
 
@@ -238,6 +248,7 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   /** Last to first, so that calls which go back to the head of their queues keep their order. */
   private void end(Runnable verdict) {
     handle = null;
+    heldBack = false;
     calls.forEach(call -> call.ownRequests--);
     verdict.run();
     for (int i = calls.size() - 1; i >= 0; i--) {

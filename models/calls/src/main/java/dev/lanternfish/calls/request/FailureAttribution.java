@@ -58,6 +58,7 @@ final class FailureAttribution {
 
   private final Monitor monitor;
   private String lengthOutageCause = "";
+  private String wordsToLongProbe = "";
 
   FailureAttribution(
       Loop loop,
@@ -158,7 +159,7 @@ final class FailureAttribution {
   /** Rows that wait for their length count as turned away for as long as they wait. */
   void tick(long now) {
     if (lengthOutage.holdsAny()) {
-      monitor.rowsTurnedAway(lengthOutage.describe(lengthOutageCause), now);
+      monitor.rowsTurnedAway(lengthOutage.describe(lengthOutageCause + wordsToLongProbe), now);
     }
   }
 
@@ -171,8 +172,9 @@ final class FailureAttribution {
     return lengthOutage.holds(call);
   }
 
-  /** A probe as long as a row on trial has failed. */
-  void longProbeFailed(CallGroup probe, long now) {
+  /** A probe as long as a row on trial has failed. {@code detail} is the gateway's own words. */
+  void longProbeFailed(CallGroup probe, String detail, long now) {
+    wordsToLongProbe = detail.isEmpty() ? "" : ": " + detail;
     for (Call cleared : trials.probeFailed(probe)) {
       lengthOutage.probesFailed(probe.textBytes);
       forget(cleared);

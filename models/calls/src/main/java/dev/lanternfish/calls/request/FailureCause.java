@@ -11,8 +11,6 @@ record FailureCause(Result.Failure failure, Kind kind) {
     UNEXPLAINED,
     /** The gateway took the request, and failed. */
     FAULT,
-    /** The model read the request and billed it, and its reply was not finished. */
-    UNFINISHED,
     /** A refusal of the key, model or URL, which a router may give to all long requests. */
     DENIAL,
     /** A fault that a limiter may give to all long requests. */
@@ -23,7 +21,7 @@ record FailureCause(Result.Failure failure, Kind kind) {
 
   /** Whether it is not a failure that usually passes. */
   boolean isRefusal() {
-    return kind != Kind.FAULT && kind != Kind.UNFINISHED && kind != Kind.OVERLOAD;
+    return kind != Kind.FAULT && kind != Kind.OVERLOAD;
   }
 
   /** Whether it passes if all long requests meet it, so that shorter ones prove nothing. */

@@ -22,6 +22,10 @@ final class Monitor {
     boolean isOutage() {
       return last - since > THROTTLED_IS_OUTAGE;
     }
+
+    String describe() {
+      return "it keeps turning rows away: " + cause;
+    }
   }
 
   final Breaker breaker = new Breaker();
@@ -67,6 +71,13 @@ final class Monitor {
   /** Rows were made to wait, and that does not count against them. */
   void rowsTurnedAway(String cause, long now) {
     turnedAway = new TurnedAway(turnedAway == null ? now : turnedAway.since(), now, cause);
+  }
+
+  /** Why rows wait, before that has lasted long enough to be an outage. */
+  Health.@Nullable Trouble turnsRowsAway() {
+    return turnedAway != null && turnedAway.last() - turnedAway.since() > THROTTLED_IS_TROUBLE
+        ? new Health.Trouble(Health.Kind.THROTTLED, gateway, turnedAway.describe(), 0)
+        : null;
   }
 
   /** A row's try counted against it, so its wait will end. */
@@ -149,8 +160,7 @@ final class Monitor {
     }
     if (!isThrottled(now)) {
       return turnedAway != null && turnedAway.isOutage()
-          ? new Health.Trouble(
-              Health.Kind.OUTAGE, gateway, "it keeps turning rows away: " + turnedAway.cause(), 0)
+          ? new Health.Trouble(Health.Kind.OUTAGE, gateway, turnedAway.describe(), 0)
           : null;
     }
     boolean endless = now - throttledSince.getAsLong() > THROTTLED_IS_OUTAGE;

@@ -123,7 +123,7 @@ final class Packer {
           purpose);
     }
     int limit = Math.min(Math.min(groupLimit(), first.groupLimit), packs.limit(first, count));
-    if (limit == 1) {
+    if (limit == 1 || mayBeCut(first)) {
       return group(List.of(first), prompt, first.textBytes(), purpose);
     }
     List<Call> calls = new ArrayList<>(Math.min(limit, count));
@@ -145,11 +145,16 @@ final class Packer {
       Prompt prompt, Call first, Call next, int rows, long bytesBefore, long heaviest) {
     long bytes = bytesBefore + next.textBytes();
     return bytes <= mostBytes()
+        && !mayBeCut(next)
         && next.groupLimit == first.groupLimit
         && next.cap.mayBeLearned() == first.cap.mayBeLearned()
         && (next.prompt == first.prompt || next.prompt.question().equals(first.prompt.question()))
         && sender.weight(tokens.load(prompt, rows, bytes, mayCut(first)))
             <= heaviest / GROUPS_PER_MINUTE;
+  }
+
+  private boolean mayBeCut(Call call) {
+    return model.kind() == Model.Kind.EMBEDDING && remote.mayBeCut(call.textBytes());
   }
 
   /** A pack's texts share one context. Each text to embed has its own. */

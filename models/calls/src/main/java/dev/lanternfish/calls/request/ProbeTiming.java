@@ -25,6 +25,7 @@ final class ProbeTiming<R extends ProbeTiming.Route> {
   private final Monitor monitor;
   private final FailureAttribution attribution;
   private final BilledFailures billedFailures;
+  private final NameCheck names;
   private final RemoteModel.Habits habits;
   private final Standing standing;
   private int openProbes;
@@ -40,6 +41,7 @@ final class ProbeTiming<R extends ProbeTiming.Route> {
       Monitor monitor,
       FailureAttribution attribution,
       BilledFailures billedFailures,
+      NameCheck names,
       RemoteModel.Habits habits,
       Standing standing) {
     this.route = route;
@@ -48,6 +50,7 @@ final class ProbeTiming<R extends ProbeTiming.Route> {
     this.monitor = monitor;
     this.attribution = attribution;
     this.billedFailures = billedFailures;
+    this.names = names;
     this.habits = habits;
     this.standing = standing;
   }
@@ -64,7 +67,15 @@ final class ProbeTiming<R extends ProbeTiming.Route> {
   }
 
   boolean isDue(long now) {
-    return isDueForErrors(now) || isDueForBilledFailures(now);
+    return isDueForErrors(now) || isDueForBilledFailures(now) || isDueForName(now);
+  }
+
+  private boolean isDueForName(long now) {
+    int wanted = names.probesWanted();
+    return wanted > 0
+        && route.isInUse()
+        && (openProbes < wanted || now - lastProbeAt > proofPatience())
+        && monitor.breaker.mayProbe(now);
   }
 
   private boolean isDueForBilledFailures(long now) {

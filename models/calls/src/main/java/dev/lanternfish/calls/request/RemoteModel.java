@@ -35,6 +35,8 @@ public final class RemoteModel {
           .maximumSize(REMEMBERED_QUESTIONS)
           .<List<Object>, PackCheck>build()
           .asMap();
+  private final Map<List<Object>, ServedName> servedNames = new HashMap<>();
+  private int longestEmbeddedWhole = RequestForm.LONGEST_UNCUT_BYTES;
   private int embeddingInputs = 256;
   private int largestAnswered;
   private int tooLarge;
@@ -61,6 +63,27 @@ public final class RemoteModel {
 
   Prompt prompt(Model model, Question question) {
     return provider.prompt(model, question);
+  }
+
+  /** It starts afresh with the model's answers, which is how to accept a change of model. */
+  public ServedName servedName(Model model) {
+    long generation = (model.common() == null ? model : model.inCommon()).cacheGeneration();
+    return servedNames.computeIfAbsent(
+        List.of(model.pool().id(), generation, model.parameters()), _ -> new ServedName());
+  }
+
+  /**
+   * Whether a text to embed must go alone, since other texts' tokens would hide that it was cut.
+   */
+  boolean mayBeCut(int bytes) {
+    return bytes > longestEmbeddedWhole;
+  }
+
+  /**
+   * A cut shows only once half of a text is lost, so one that is a little longer may join others.
+   */
+  void embeddedAlone(int bytes) {
+    longestEmbeddedWhole = Math.max(longestEmbeddedWhole, bytes + bytes / 4);
   }
 
   Habits habits(CallSite site) {

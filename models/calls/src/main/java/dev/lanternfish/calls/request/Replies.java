@@ -7,6 +7,7 @@ import com.google.common.collect.Comparators;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer.Reason;
+import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
 import java.time.Duration;
@@ -87,14 +88,14 @@ final class Replies {
       case Outcome.Throttled refusal when group.isFlex() ->
           attribution.delay(calls, refusal.retryAfter());
       case Outcome _ when group.isFlex() -> failedInFlexTier(group, outcome, now);
-      case Outcome.Throttled(Duration retryAfter, String detail) -> {
+      case Outcome.Throttled(Duration retryAfter, String detail, _) -> {
         monitor.throttled(group, detail, now);
         turnedAway(group, "HTTP 429", retryAfter, now);
       }
       case Outcome _ when group.isProbe() && group.textBytes > ProbeText.USUAL_BYTES ->
-          attribution.longProbeFailed(group, now);
+          attribution.longProbeFailed(group, outcome.detail(), now);
       case Outcome.BadInput bad -> badInput(group, bad, now);
-      case Outcome.TooManyInputs(int most) when calls.size() > 1 -> {
+      case Outcome.TooManyInputs(int most, _) when calls.size() > 1 -> {
         remote.refusedInputs(calls.size(), most);
         // The limit is learned only for embeddings.
         if (group.check != null) {
@@ -103,7 +104,7 @@ final class Replies {
       }
       case Outcome.TooManyInputs _ ->
           refused(group, "the gateway took no input", "", FailureCause.Kind.REFUSAL, now);
-      case Outcome.Unexplained(SqlException error, String detail) -> {
+      case Outcome.Unexplained(SqlException error, String detail, _) -> {
         if (!lowersCap(group)) {
           refused(
               group,
@@ -113,11 +114,13 @@ final class Replies {
               now);
         }
       }
-      case Outcome.Fatal(SqlException error, String detail, boolean unpaid) -> {
+      case Outcome.Unusable(Result.Failure failure, _) ->
+          refused(group, new FailureCause(failure, FailureCause.Kind.UNEXPLAINED), "", now);
+      case Outcome.Fatal(SqlException error, String detail, boolean unpaid, _) -> {
         FailureCause.Kind kind = unpaid ? FailureCause.Kind.NO_CREDIT : FailureCause.Kind.DENIAL;
         refused(group, String.valueOf(error.getMessage()), detail, kind, now);
       }
-      case Outcome.Oversized(Duration retryAfter) -> {
+      case Outcome.Oversized(Duration retryAfter, _) -> {
         String cause = "the request is too large for the gateway's token limit (HTTP 429)";
         monitor.faulted(group, cause, "", now);
         var failure = new Result.Failure(Reason.INPUT_TOO_LONG, cause);
@@ -187,11 +190,17 @@ final class Replies {
     if (fault.overloaded() || !fault.retryAfter().isZero()) {
       return FailureCause.Kind.OVERLOAD;
     }
-    return fault.usage().inputTokens() > 0 ? FailureCause.Kind.UNFINISHED : FailureCause.Kind.FAULT;
+    return FailureCause.Kind.FAULT;
   }
 
   private void refused(
       CallGroup group, String cause, String detail, FailureCause.Kind kind, long now) {
+    var failure = new Result.Failure(Reason.INVALID_INPUT, cause);
+    refused(group, new FailureCause(failure, kind), detail, now);
+  }
+
+  private void refused(CallGroup group, FailureCause suspicion, String detail, long now) {
+    String cause = suspicion.failure().message();
     if (monitor.refused(group, cause, detail, now)) {
       route.standDown();
     }
@@ -199,8 +208,7 @@ final class Replies {
       RemoteModel.Split split = remote.new Split(group.calls.size());
       group.calls.forEach(call -> call.split = split);
     }
-    var failure = new Result.Failure(Reason.INVALID_INPUT, cause);
-    suspect(group, new FailureCause(failure, kind), cause, Duration.ZERO, now);
+    suspect(group, suspicion, cause, Duration.ZERO, now);
   }
 
   private void suspect(
@@ -243,7 +251,9 @@ final class Replies {
       group.calls.forEach(call -> call.cap.cutOffAt(group.load().cap()));
     } else if (!(outcome instanceof Outcome.Answered answered)) {
       group.calls.forEach(call -> call.groupLimit = 1);
-      requireNonNull(group.check).replied(false);
+      if (group.check != null) {
+        group.check.replied(false);
+      }
     } else {
       if (!group.isFlex()) {
         tally.took(now - group.sentAt);
@@ -268,6 +278,11 @@ final class Replies {
   private void deliver(CallGroup group, Outcome.Answered answered) {
     checkState(answered.results().size() == group.calls.size(), "a reply does not fit its request");
     remote.answeredInputs(group.calls.size());
+    if (group.prompt().model().kind() == Model.Kind.EMBEDDING
+        && group.calls.size() == 1
+        && answered.results().getFirst() instanceof Result.Value) {
+      remote.embeddedAlone((int) group.textBytes);
+    }
     BitSet withheld = packs.withheld(group, answered.results());
     for (int i = withheld.nextClearBit(0);
         i < group.calls.size();

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.request;
 
-import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ImmutableList;
@@ -21,7 +20,6 @@ import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
@@ -37,7 +35,8 @@ final class RouteQueue
         Replies.Listener,
         Call.Way,
         ProbeTiming.Route,
-        RowChoice.Route {
+        RowChoice.Route,
+        SecondOpinions.Route {
   /** The gap between requests that only find out whether the gateway is back. */
   private static final long SLOW_PACE = SECONDS.toNanos(1);
 
@@ -52,6 +51,7 @@ final class RouteQueue
   final Calls calls = new Calls();
   final Probes probes;
   final BilledFailures billedFailures = new BilledFailures();
+  final SecondOpinions<RouteQueue> secondOpinions;
 
   // RouteChoice sets these three.
   Role role = Role.MAIN;
@@ -73,6 +73,7 @@ final class RouteQueue
   private final SightProof sight;
   private final ProbeTiming<RouteQueue> probeTiming;
   private final RowChoice<RouteQueue> rows;
+  private final NameCheck names;
   private final Replies replies;
   private final FlexBackoff flexBackoff = new FlexBackoff();
   private long lastSentAt = Long.MIN_VALUE / 2;
@@ -94,6 +95,7 @@ final class RouteQueue
     this.model = model;
     this.sender = sender;
     this.remote = remote;
+    secondOpinions = new SecondOpinions<>(this, siblings, site, billedFailures);
     habits = remote.habits(site.callSite());
     tokens = new TokenUse(model, habits);
     monitor = new Monitor(model.gateway(), sender, evidence, this::modelReplied, this::rowsWait);
@@ -105,9 +107,18 @@ final class RouteQueue
         new Packer(model, remote, tokens, packs, site.account(), sender, site.attachments(), this);
     sight = new SightProof(model, remote, packer, sender, site);
     probes = new Probes(model, remote, packer, site.loop().random());
+    names = new NameCheck(model, remote.servedName(model), site.loop());
     probeTiming =
         new ProbeTiming<>(
-            this, siblings, open, monitor, attribution, billedFailures, habits, site.standing());
+            this,
+            siblings,
+            open,
+            monitor,
+            attribution,
+            billedFailures,
+            names,
+            habits,
+            site.standing());
     rows =
         new RowChoice<>(this, siblings, open, site, calls, packer, packs, tokens, monitor, sender);
     replies =
@@ -148,8 +159,11 @@ final class RouteQueue
       return new Health.Trouble(
           Health.Kind.THROTTLED, gateway(), "its flex tier has no capacity", 0);
     }
-    if (!attribution.heldForLength().isEmpty()) {
-      return trouble(now);
+    if (!attribution.heldForLength().isEmpty() && trouble(now) instanceof Health.Trouble outage) {
+      return outage;
+    }
+    if (calls.anyWaiting() && monitor.turnsRowsAway() instanceof Health.Trouble wait) {
+      return wait;
     }
     // Of the lightest kind, since a slow answer is no outage.
     if (!open.isEmpty() && remote.silence.isWorthTelling(habits.usualNanos(), now)) {
@@ -195,7 +209,8 @@ final class RouteQueue
   }
 
   /** Takes a call that another route cannot send. */
-  void take(Call call) {
+  @Override
+  public void take(Call call) {
     adopt(call);
     calls.retry(call);
   }
@@ -212,7 +227,8 @@ final class RouteQueue
   }
 
   /** A call has joined a queue. */
-  void wake() {
+  @Override
+  public void wake() {
     if (inUse) {
       sender.offer(this);
     }
@@ -232,6 +248,7 @@ final class RouteQueue
     inUse = false;
     role = Role.DROPPED;
     sender.remove(this);
+    names.abortHeld();
     for (CallGroup group : List.copyOf(open)) {
       RouteQueue heir =
           group.calls.stream().map(heirs).filter(Objects::nonNull).findFirst().orElse(null);
@@ -258,52 +275,7 @@ final class RouteQueue
 
   @Override
   public void billedFailure(Call call, Result.Failure failure) {
-    judge(call, gateway(), failure);
-  }
-
-  /** In a pool, a billed failure counts once a second gateway has had one too. */
-  void judge(Call call, String gateway, Result.Failure failure) {
-    if (call.state == Call.State.FAILED || call.state == Call.State.DONE) {
-      return;
-    }
-    boolean confirms = call.unconfirmed != null && !call.failedAt(gateway);
-    if (confirms || siblings.secondOpinions(gateway).isEmpty()) {
-      site.failedRows().fail(call, failure);
-    } else {
-      call.unconfirmed = new Call.Unconfirmed(gateway, failure, site.loop().nanos());
-      call.failedOnce(gateway, failure);
-      hold(call);
-    }
-  }
-
-  /** A batch with no value at all is no evidence against a row, but an earlier run's failure is. */
-  void askLiveUnlessItFailedBefore(Call call, Result.Failure failure) {
-    setAside(call);
-    call.findFailureMark(
-        mark -> {
-          if (call.state != Call.State.FAILED) {
-            return;
-          }
-          if (!call.isWanted()) {
-            call.abandoned();
-          } else if (mark.exists()) {
-            site.failedRows().count(call, failure, mark);
-          } else {
-            requeue(call);
-            wake();
-          }
-        });
-  }
-
-  private void hold(Call call) {
-    setAside(call);
-    billedFailures.hold(call);
-  }
-
-  private void setAside(Call call) {
-    adopt(call);
-    site.stragglers().due.remove(call);
-    site.calls().move(call, Call.State.FAILED);
+    secondOpinions.judge(call, gateway(), failure);
   }
 
   @Override
@@ -316,7 +288,8 @@ final class RouteQueue
     }
   }
 
-  boolean isAvailable() {
+  @Override
+  public boolean isAvailable() {
     return inUse && works(site.loop().nanos());
   }
 
@@ -324,37 +297,10 @@ final class RouteQueue
     return !inUse && failsEveryRow();
   }
 
-  private void seekSecondOpinion(Call call) {
-    Call.Unconfirmed first = requireNonNull(call.unconfirmed);
-    List<RouteQueue> others = siblings.secondOpinions(first.gateway());
-    if (!call.isWanted()) {
-      call.abandoned();
-    } else if (siblings.isDiscredited(first.gateway())) {
-      billedFailures.forget(call);
-      call.unconfirmed = null;
-      requeue(call);
-    } else if (others.isEmpty()) {
-      billedFailures.forget(call);
-      site.failedRows().count(call, first.failure());
-    } else if (others.stream()
-            .filter(RouteQueue::isAvailable)
-            .min(Comparator.comparingLong(RouteQueue::secondsForOneMore))
-            .orElse(null)
-        instanceof RouteQueue other) {
-      requeue(call);
-      other.take(call);
-    }
-  }
-
   /** By its quota of requests, and in whole seconds, so that the price decides among the quick. */
-  private long secondsForOneMore() {
+  @Override
+  public long secondsForOneMore() {
     return (long) ((calls.queued.size() + 1) * TokenLoad.requestShare(model.gateway().quota()));
-  }
-
-  /** A held call counts as under way, and so would not be queued as it is. */
-  private void requeue(Call call) {
-    site.calls().move(call, Call.State.SENT);
-    site.calls().retry(call);
   }
 
   /** The replies of a route that rows avoid must not hide an outage of the others. */
@@ -371,7 +317,8 @@ final class RouteQueue
     }
   }
 
-  private void adopt(Call call) {
+  @Override
+  public void adopt(Call call) {
     if (call.route != null && call.route != this) {
       call.route.forget(call);
       call.suspect = null;
@@ -468,7 +415,8 @@ final class RouteQueue
     }
     boolean flex = usesFlex() && !flexBackoff.isGivenUp(now);
     if (isProbeDue(now)) {
-      int bytes = monitor.breaker.isOpen() ? 0 : attribution.controlBytes(now);
+      boolean isShort = monitor.breaker.isOpen() || names.probesWanted() > 0;
+      int bytes = isShort ? 0 : attribution.controlBytes(now);
       CallGroup probe = probes.next(bytes, site.standing().awaitsValue());
       if (sender.weight(probe.load()) <= heaviest) {
         return probe;
@@ -508,11 +456,11 @@ final class RouteQueue
       flexIsOver = true;
       open.stream().filter(CallGroup::isFlex).toList().forEach(CallGroup::abort);
     }
-    if (!billedFailures.isEmpty()) {
-      billedFailures.held().forEach(this::seekSecondOpinion);
-    }
+    secondOpinions.tick();
+    names.releaseIfDecided();
     attribution.heldForLength().forEach(call -> siblings.passOn(call, this));
     if (!inUse) {
+      names.abortHeld();
       for (Call call :
           ImmutableList.copyOf(Iterables.concat(calls.queued, calls.resting)).reverse()) {
         if (role != Role.MAIN || !attribution.holdsForLength(call)) {
@@ -521,7 +469,7 @@ final class RouteQueue
           if (call.unconfirmed == null) {
             site.calls().retry(call);
           } else {
-            hold(call);
+            secondOpinions.hold(call);
           }
         }
       }
@@ -567,7 +515,17 @@ final class RouteQueue
   }
 
   @Override
-  public void ended(CallGroup group, Outcome outcome, long now) {
+  public boolean holdsBack(CallGroup group, Outcome outcome, long now) {
+    boolean held = names.holdsBack(group, outcome, now);
+    if (held) {
+      wake();
+    }
+    return held;
+  }
+
+  @Override
+  public void ended(CallGroup group, Outcome unscreened, long now) {
+    Outcome outcome = names.screen(group, unscreened);
     boolean answered = outcome instanceof Outcome.Answered;
     if (group.flex) {
       flexBackoff.replied(outcome);
@@ -639,6 +597,7 @@ final class RouteQueue
   private void closeOut(CallGroup group, boolean heard, boolean won) {
     open.unlink(group);
     group.silence().ended(group.sentAt, heard);
+    names.closed(group);
     probeTiming.ended(group);
     sight.closed(group);
     if (group.purpose() == SiteTally.Purpose.HEDGE && !group.isInherited()) {

@@ -162,7 +162,7 @@ public final class SiteQueue {
     if (call.lookingAgain) {
       call.lookingAgain = false;
       if (call.unconfirmed instanceof Call.Unconfirmed first) {
-        routes.all().getFirst().judge(call, first.gateway(), first.failure());
+        routes.all().getFirst().secondOpinions.judge(call, first.gateway(), first.failure());
       } else {
         calls.retry(call);
       }
@@ -195,9 +195,9 @@ public final class SiteQueue {
     site.noteAsked(call, now);
     RouteQueue route = routes.all().getFirst();
     if (allFailed && routes.secondOpinions(gateway).isEmpty()) {
-      route.askLiveUnlessItFailedBefore(call, failure);
+      route.secondOpinions.askLiveUnlessItFailedBefore(call, failure);
     } else {
-      route.judge(call, gateway, failure);
+      route.secondOpinions.judge(call, gateway, failure);
     }
   }
 

@@ -177,7 +177,7 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
   public void turnedAway() {
     unanswered = false;
     end(Bill.NOTHING);
-    request.ended(new Outcome.Throttled(Duration.ZERO, ""), observer.nanos());
+    request.ended(new Outcome.Throttled(Duration.ZERO, "", TokenUsage.NONE), observer.nanos());
   }
 
   /**

@@ -24,9 +24,11 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -52,6 +54,7 @@ class BatchCollectorTest implements Delivery.Sink {
   private final Model model =
       new Model("small", gateway, Model.Kind.CHAT, "quill", 1, 2, 0, 0, 1, Duration.ofDays(1), 1);
   private final List<Delivery.Item> delivered = new ArrayList<>();
+  private final Set<String> agreedNames = new HashSet<>();
   @TempDir private Path scratch;
 
   @Test
@@ -60,6 +63,29 @@ class BatchCollectorTest implements Delivery.Sink {
 
     assertThat(receipt.bill().calls()).isEqualTo(5);
     assertThat(delivered).hasSize(2).allMatch(item -> item.value() != null);
+  }
+
+  @Test
+  void aLineThatAnotherModelWroteOrThatHoldsNoAnswerIsBilledAndNotDelivered() {
+    String empty = "{\"choices\": [], \"usage\": {\"prompt_tokens\": 7}}";
+    long each = collect(List.of(signed("quill"))).bill().inputTokens();
+    delivered.clear();
+
+    BatchTask.Receipt receipt =
+        collect(List.of(signed("pebble"), signed("acme/quill-2026-01-01"), VALUE, empty));
+
+    assertThat(receipt.bill().inputTokens()).isEqualTo(3 * each + 7);
+    assertThat(delivered).hasSize(2);
+  }
+
+  @Test
+  void onlyTheNameThatMostLinesGiveIsAgreedOn() {
+    collect(IntStream.range(0, 30).mapToObj(i -> signed(i % 5 == 0 ? "pebble" : "atlas")).toList());
+    assertThat(agreedNames).containsExactly("atlas");
+  }
+
+  private static String signed(String name) {
+    return VALUE.replaceFirst("\\{", "{\"model\": \"" + name + "\", ");
   }
 
   private BatchTask.Receipt collect(List<String> replies) {
@@ -115,6 +141,9 @@ class BatchCollectorTest implements Delivery.Sink {
   @Override
   public void add(Delivery delivery) {
     delivered.addAll(delivery.items());
+    if (delivery.agreed()) {
+      agreedNames.add(delivery.servedBy());
+    }
   }
 
   @Override

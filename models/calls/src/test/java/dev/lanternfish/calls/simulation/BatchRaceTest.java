@@ -14,6 +14,8 @@ import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A job with the cache off gets its batch's answers, while a query buys the same texts live. */
 class BatchRaceTest extends Simulated {
@@ -74,14 +76,38 @@ class BatchRaceTest extends Simulated {
     assertThat(liveCallsOfJob()).isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "quill, quill-0613, false, 0",
+    "quill, pebble, true, 20",
+    "atlas, atlas, false, 0",
+    "atlas, pebble, true, 20",
+    "'', atlas, true, 0",
+    "'', atlas, false, 20"
+  })
+  void aBatchsNameCountsAsALiveRepliesWould(String live, String name, boolean agreed, int bought) {
+    gateway.signs = _ -> live;
+    query.cancel();
+    world.time.run(20);
+    world.query(List.of("signed")).finish();
+    collectBatch(name, agreed);
+
+    assertThat(liveCallsOfJob()).isEqualTo(bought);
+  }
+
   private void collectBatch() {
+    collectBatch("", false);
+  }
+
+  private void collectBatch(String servedBy, boolean agreed) {
     Instant surveyed = job.context.now();
     var purchase =
         new BatchTask.Purchase(
             job.context, job.site(0).model(), surveyed, surveyed.plus(Duration.ofHours(1)));
     List<Delivery.Item> items =
         keys.stream().map(key -> new Delivery.Item(key, new byte[] {'a'}, null, false, 0)).toList();
-    var delivery = new Delivery(purchase, job.function.question(List.of()), "", items);
+    var delivery =
+        new Delivery(purchase, job.function.question(List.of()), servedBy, agreed, items);
     world.time.await(world.workers.getFirst().path.owner.keep(delivery));
   }
 

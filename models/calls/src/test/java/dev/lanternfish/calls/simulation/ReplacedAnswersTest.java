@@ -127,6 +127,7 @@ class ReplacedAnswersTest extends Simulated {
                 new BatchTask.Purchase(statement, model, now, deadline),
                 ModelFunction.SUMMARIZE.question(List.of()),
                 "",
+                false,
                 List.of(new Delivery.Item(key, new byte[] {'a'}, null, false, 0)))));
 
     world.time.run(0.1);

@@ -31,6 +31,7 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.function.ToIntFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ final class Service {
 
   /** In place of a status: the gateway closes the connection. */
   static final int HANG_UP = 0;
+
+  /** A reply in any shape, and the tokens that it bills. */
+  record Odd(int status, Object body, long inputTokens, long outputTokens) {}
 
   /** One request, as the gateway saw it. */
   static final class Arrival {
@@ -148,6 +152,16 @@ final class Service {
   int mostBytes = Integer.MAX_VALUE;
   int dimensions = 4;
   String servedBy = "quill-1";
+
+  /** The name in a chat reply, given the one that was asked for. */
+  UnaryOperator<String> signs = UnaryOperator.identity();
+
+  /** It reads so many tokens of each text, and says nothing of the rest. */
+  long contextTokens = Long.MAX_VALUE;
+
+  /** What it sends in place of its usual reply, if anything. */
+  Function<Arrival, @Nullable Odd> oddly = _ -> null;
+
   ToDoubleFunction<String> tokensPerByte = _ -> 0.25;
   ToIntFunction<String> answerTokens = _ -> 5;
   int open;
@@ -292,19 +306,35 @@ final class Service {
             : request.get("messages").findValuesAsText("content").stream()
                 .mapToLong(String::length)
                 .sum();
-    arrival.inputTokens =
-        extraTokens
-            + (long) Math.ceil(bytes * tokensPerByte.applyAsDouble(arrival.texts.getFirst()));
+    double density = tokensPerByte.applyAsDouble(arrival.texts.getFirst());
+    double unread =
+        arrival.texts.stream()
+            .mapToDouble(text -> Math.max(0, text.length() * density - contextTokens))
+            .sum();
+    arrival.inputTokens = extraTokens + (long) Math.ceil(bytes * density - unread);
     Map<String, Object> body =
         new HashMap<>(
             request.has("input") ? embeddings(arrival) : chat(arrival, fieldOfRows(request, "id")));
-    body.put("model", servedBy);
+    body.put("model", request.has("input") ? servedBy : signs.apply(request.get("model").asText()));
     if (reportsUsage) {
       body.put(
           "usage",
           Map.of("prompt_tokens", arrival.inputTokens, "completion_tokens", arrival.outputTokens));
     }
     return Json.write(body);
+  }
+
+  private byte[] reply(Arrival arrival, JsonNode request) {
+    if (oddly.apply(arrival) instanceof Odd odd) {
+      arrival.status = odd.status();
+      arrival.inputTokens = odd.inputTokens();
+      arrival.outputTokens = odd.outputTokens();
+      return Json.write(odd.body());
+    }
+    arrival.status = statusOf(arrival);
+    return arrival.status == 200
+        ? answer(arrival, request)
+        : Json.write(Map.of("error", Map.of("message", refusalWords)));
   }
 
   private long latency(Arrival arrival) {
@@ -336,11 +366,7 @@ final class Service {
       arrival.instruction = request.at("/messages/0/content").asText();
       arrival.media = mediaOf(request);
       arrivals.add(arrival);
-      arrival.status = statusOf(arrival);
-      byte[] body =
-          arrival.status == 200
-              ? answer(arrival, request)
-              : Json.write(Map.of("error", Map.of("message", refusalWords)));
+      byte[] body = reply(arrival, request);
       Set<Exchange.Listener> connection = alone ? new LinkedHashSet<>() : shared;
       connection.add(listener);
       mostOpen = Math.max(mostOpen, ++open);

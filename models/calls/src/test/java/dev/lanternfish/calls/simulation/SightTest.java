@@ -106,6 +106,26 @@ class SightTest extends Simulated {
     return run;
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aStandInsReadingProvesNothingOfAModelWhoseNameIsNotKnownYet(boolean blind) {
+    start(1, new Quota(1000, 0, 0, 0));
+    gateway.signs =
+        _ -> {
+          gateway.drops = blind ? Set.of(Medium.IMAGE) : Set.of();
+          return gateway.arrivals.size() == 1 ? "pebble" : "atlas";
+        };
+
+    Run query = pictures(world.query(rows("row", 3))).finish();
+
+    if (blind) {
+      assertFailed(query, SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, "does not see");
+      assertThat(rowsAt(gateway)).isEmpty();
+    } else {
+      query.assertRight();
+    }
+  }
+
   @Test
   void aProofServesAllStatementsForTenMinutes() {
     startWithARowEachHalfMinute();

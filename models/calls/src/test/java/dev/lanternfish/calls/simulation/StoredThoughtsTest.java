@@ -136,7 +136,7 @@ class StoredThoughtsTest extends Simulated {
         new BatchTask.Purchase(job.context, model, surveyed, surveyed.plus(Duration.ofHours(1)));
     List<Delivery.Item> items =
         keys.stream().map(key -> new Delivery.Item(key, new byte[] {'a'}, null, false, 0)).toList();
-    var delivery = new Delivery(purchase, job.function.question(List.of()), "", items);
+    var delivery = new Delivery(purchase, job.function.question(List.of()), "", false, items);
     world.time.await(world.workers.getFirst().path.owner.keep(delivery));
 
     assertThat(world.time.await(job.askOn(world.coordinator, texts)))

@@ -11,6 +11,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Schemas;
 import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.api.JsonFields.Field;
+import dev.lanternfish.gateway.provider.Signature;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.IOException;
 import java.util.Set;
@@ -87,6 +88,11 @@ final class AnthropicMessages implements ChatApi {
   }
 
   @Override
+  public boolean mayForbidStoring() {
+    return false;
+  }
+
+  @Override
   public byte[] write(Request request, byte[] text) {
     return Bodies.object(json -> write(json, request, text));
   }
@@ -138,7 +144,17 @@ final class AnthropicMessages implements ChatApi {
             || Bodies.count(reply.get(THINKING_TOKENS)) > 0,
         Bodies.count(reply.get(OUTPUT_TOKENS)),
         usage(reply, estimatedInput, Math.ceilDiv(written.length(), Bodies.BYTES_PER_TOKEN)),
-        reply.get(MODEL).asText(""));
+        signature(reply));
+  }
+
+  static Signature signature(byte[] body) {
+    return signature(REPLY.read(body));
+  }
+
+  private static Signature signature(JsonFields.Values reply) {
+    return new Signature(
+        reply.get(MODEL).asText(""),
+        Bodies.isZero(reply.get(INPUT_TOKENS)) && Bodies.isZero(reply.get(OUTPUT_TOKENS)));
   }
 
   static TokenUsage usage(byte[] body, long estimatedInput, long estimatedOutput) {

@@ -6,6 +6,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Provider;
+import dev.lanternfish.gateway.provider.Signature;
 import dev.lanternfish.gateway.provider.TokenUsage;
 
 /** Speaks the API that the model's gateway names. */
@@ -18,7 +19,7 @@ public final class ApiProvider implements Provider {
       return new TranscriptionPrompt(model, question);
     }
     if (!(question.shape() instanceof AnswerShape.Written shape)) {
-      return new EmbeddingPrompt(model, question, dialect);
+      return new EmbeddingPrompt(model, question, dialect.vectorCoding(model));
     }
     ChatApi api =
         switch (model.gateway().api()) {
@@ -31,9 +32,14 @@ public final class ApiProvider implements Provider {
   @Override
   public TokenUsage usage(
       Gateway.Api api, byte[] reply, long estimatedInput, long estimatedOutput) {
+    return Refusal.usage(api, reply, estimatedInput, estimatedOutput);
+  }
+
+  @Override
+  public Signature signature(Gateway.Api api, byte[] reply) {
     return switch (api) {
-      case OPENAI -> OpenAiChat.usage(reply, estimatedInput, estimatedOutput);
-      case ANTHROPIC -> AnthropicMessages.usage(reply, estimatedInput, estimatedOutput);
+      case OPENAI -> OpenAiChat.signature(reply);
+      case ANTHROPIC -> AnthropicMessages.signature(reply);
     };
   }
 

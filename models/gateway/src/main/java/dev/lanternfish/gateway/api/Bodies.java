@@ -9,7 +9,6 @@ import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.Model;
-import dev.lanternfish.gateway.provider.Outcome;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,7 +16,6 @@ import java.io.UncheckedIOException;
 /** What the bodies of chat and embeddings have in common. */
 final class Bodies {
   static final int BYTES_PER_TOKEN = 4;
-  static final Outcome MALFORMED = new Outcome.Transient("the reply is malformed");
 
   /** Numbers keep their digits, since they may be an answer. */
   static final ObjectReader JSON =
@@ -67,6 +65,11 @@ final class Bodies {
     } catch (IOException | NumberFormatException _) {
       return MissingNode.getInstance();
     }
+  }
+
+  /** A count that is absent is no zero. */
+  static boolean isZero(JsonNode tokens) {
+    return tokens.isNumber() && tokens.asDouble() == 0;
   }
 
   static long count(JsonNode tokens) {

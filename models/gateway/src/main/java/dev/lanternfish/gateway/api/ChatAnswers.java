@@ -20,6 +20,9 @@ final class ChatAnswers {
   private static final int MOST_KNOWN = 128;
   private static final int LONGEST_KNOWN = 100;
   private static final String FENCE = "```";
+  private static final Result.Failure UNKNOWN_ENDING =
+      new Result.Failure(
+          Reason.CUT_OFF, "the gateway's finish reason is not known to mean a whole answer");
 
   private record Known(Result result, boolean isJson) {}
 
@@ -64,9 +67,13 @@ final class ChatAnswers {
     } else {
       results = failure == null ? unpack(json(completion.content()), thoughtEnds) : null;
     }
+    if (completion.ending() == Completion.Ending.UNKNOWN
+        && (results == null || results.getFirst() instanceof Result.Failure)) {
+      return new Outcome.Unusable(UNKNOWN_ENDING, completion.usage());
+    }
     return results == null
         ? new Outcome.BadPack(completion.usage())
-        : new Outcome.Answered(results, completion.usage(), completion.servedBy());
+        : new Outcome.Answered(results, completion.usage(), completion.signature());
   }
 
   /** JSON proves itself whole by parsing. Prose cannot. */
@@ -78,7 +85,8 @@ final class ChatAnswers {
       case UNCLEAR_THOUGHT -> new Result.Failure(Reason.OFF_SCHEMA, thoughtEnd.complaint());
       case CUT_OFF, BROKEN -> cutOff();
       case AT_CAP -> prose || json(completion.content()).isTextual() ? cutOff() : null;
-      case UNKNOWN ->
+      case SCHEMA_NOT_MET -> Result.Failure.SCHEMA_NOT_MET;
+      case EARLY, UNKNOWN ->
           prose || !strictJson(completion.content()).isContainerNode()
               ? new Result.Failure(
                   Reason.CUT_OFF,

@@ -18,8 +18,15 @@ interface ChatApi {
    * All of a request but the user's message.
    *
    * @param newCapField whether the model wants {@code max_completion_tokens}
+   * @param forbidsStoring whether it tells the provider to keep no copy, which OpenAI otherwise may
    */
-  record Request(Wording wording, int cap, boolean newCapField, Caching caching, boolean flex) {}
+  record Request(
+      Wording wording,
+      int cap,
+      boolean newCapField,
+      Caching caching,
+      boolean flex,
+      boolean forbidsStoring) {}
 
   /** The path below the gateway's URL. */
   String operation();
@@ -31,6 +38,8 @@ interface ChatApi {
   boolean takesCacheMarks();
 
   boolean mayAskForFlex();
+
+  boolean mayForbidStoring();
 
   /**
    * @param text the user's message, in UTF-8

@@ -1,5 +1,7 @@
 package dev.lanternfish.gateway.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lanternfish.core.attachment.Attachment;
 import dev.lanternfish.core.model.Answer.Reason;
@@ -14,7 +16,6 @@ import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
-import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collections;
@@ -43,13 +44,18 @@ final class ChatPrompt implements Prompt {
   /** Providers cache from about 1,024 tokens, and ignore a mark on less. Some texts are dense. */
   private static final int CACHEABLE_BYTES = 2048;
 
+  /** A schema that has been obeyed is loosened only once so many requests in a row blame it. */
+  private static final int REFUSALS_OF_A_WORKING_SCHEMA = 8;
+
   private final ChatApi api;
   private final Model model;
   private final Question question;
   private final AnswerShape.Written shape;
   private final Dialect dialect;
   private final ChatAnswers answers;
+  private final byte[] instruction;
   private Wording.Schema schema;
+  private int schemaRefusalsToIgnore;
   private Wording single;
   private @Nullable Wording terse;
   private @Nullable Wording packed;
@@ -67,6 +73,7 @@ final class ChatPrompt implements Prompt {
     this.question = question;
     this.shape = shape;
     this.dialect = dialect;
+    instruction = question.instruction().getBytes(UTF_8);
     answers = new ChatAnswers(shape, question.size().requested());
     schema =
         model.structuredOutput() == Model.StructuredOutput.SCHEMA
@@ -186,7 +193,8 @@ final class ChatPrompt implements Prompt {
         cap,
         dialect.wantsMaxCompletionTokens,
         caching(wording),
-        tier == Tier.FLEX && api.mayAskForFlex() && !dialect.refusesFlex);
+        tier == Tier.FLEX && api.mayAskForFlex() && !dialect.refusesFlex,
+        api.mayForbidStoring() && !dialect.refusesStore);
   }
 
   private Post post(ChatApi.Request request, byte[] body) {
@@ -241,6 +249,8 @@ final class ChatPrompt implements Prompt {
     private final Tier tier;
     private final boolean flex;
     private final boolean hasCacheMarks;
+    private final boolean forbidsStoring;
+    private final CutInputs cut;
     private final long inputTokens;
     private final ThoughtEnd thoughtEnd;
     private final List<ThoughtEnd> thoughtEndOfRows;
@@ -259,6 +269,8 @@ final class ChatPrompt implements Prompt {
       this.tier = tier;
       cap = request.cap();
       flex = request.flex();
+      forbidsStoring = request.forbidsStoring();
+      cut = CutInputs.ofChat(instruction, texts);
       hasCacheMarks = request.caching() != Caching.UNSAID;
       this.inputTokens = inputTokens;
       wording = request.wording();
@@ -269,7 +281,11 @@ final class ChatPrompt implements Prompt {
     public Outcome decode(Reply reply) {
       Completion written = reply.status() == 200 ? api.read(reply.body(), inputTokens) : null;
       if (written == null) {
-        return refused(new Refusal(model, reply, Bodies.parse(reply.body())));
+        return refused(new Refusal(model, reply, inputTokens));
+      }
+      dialect.takesStore |= forbidsStoring;
+      if (rows == 1 && Objects.equals(wording.format(), single.format())) {
+        schemaRefusalsToIgnore = REFUSALS_OF_A_WORKING_SCHEMA;
       }
       Completion completion =
           written.cleaned(thoughtEnd, content -> answers.isWhole(content, rows), cap, tier);
@@ -278,7 +294,7 @@ final class ChatPrompt implements Prompt {
         dialect.reasons = true;
         return new Outcome.Reworded(completion.usage());
       }
-      Outcome outcome = answers.read(completion, thoughtEndOfRows);
+      Outcome outcome = cut.check(answers.read(completion, thoughtEndOfRows));
       boolean tellsOfSchema = rows == 1 && (shapeOmitted || terse != null);
       return tellsOfSchema && outcome instanceof Outcome.Answered answered
           ? judgeSchema(answered, completion.content().stripLeading())
@@ -313,12 +329,19 @@ final class ChatPrompt implements Prompt {
         dialect.refusesCacheMarks = true;
       } else if (flex && refusal.isAboutFlex()) {
         dialect.refusesFlex = true;
+      } else if (forbidsStoring && !dialect.takesStore && refusal.isAboutStore()) {
+        dialect.refusesStore = true;
       } else if (wording.format() != null && refusal.isAboutSchema()) {
+        // On Bedrock, that is also what an input gets whose answer cannot fit the schema.
+        if (rows == 1 && schemaRefusalsToIgnore > 0) {
+          schemaRefusalsToIgnore--;
+          return refusal.outcome();
+        }
         loosenSchema(rows, wording);
       } else {
         return refusal.outcome();
       }
-      return new Outcome.Reworded(TokenUsage.NONE);
+      return new Outcome.Reworded(refusal.usage());
     }
   }
 }

@@ -3,11 +3,11 @@ package dev.lanternfish.gateway.api;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.model.ThoughtEnd;
 import dev.lanternfish.core.model.Tier;
+import dev.lanternfish.gateway.api.Phrases.Meaning;
+import dev.lanternfish.gateway.provider.Signature;
 import dev.lanternfish.gateway.provider.TokenUsage;
-import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.regex.Pattern;
 
 /**
  * A chat reply, in whichever form it came.
@@ -21,36 +21,27 @@ record Completion(
     boolean reasoned,
     long writtenTokens,
     TokenUsage usage,
-    String servedBy) {
+    Signature signature) {
   enum Ending {
     WHOLE,
     /** No reason is given, as some servers end a whole answer. */
     UNSAID,
     /** Said to be whole, but exactly as long as its cap. */
     AT_CAP,
-    /** A reason that is not known to mean a whole answer. */
+    /** The model stopped early for this input, and not for want of room. */
+    EARLY,
+    /** The reason is not in {@link Phrases}, so it may be the gateway's doing. */
     UNKNOWN,
     CUT_OFF,
     FILTERED,
     REFUSED,
     TOOL_CALL,
+    SCHEMA_NOT_MET,
     /** Whole, but its answer cannot be told from a thought. */
     UNCLEAR_THOUGHT,
     /** The server gave up, through no fault of the input. */
     BROKEN
   }
-
-  // The finish reason is an open string, and servers have many words for each ending.
-  private static final Pattern FINISHED =
-      Pattern.compile(
-          "(finish_reason_)?stop(ped|_sequence)?|eos(_token)?|end(_turn)?|completed?|finished|done|normal|success");
-  private static final Pattern CUT =
-      Pattern.compile("length|max_.*tokens|token_limit|context|truncat|incomplete|repetition");
-  private static final Pattern FILTER =
-      Pattern.compile(
-          "filter|safety|sensitive|recitation|block|prohibited|spii|guardrail|toxic|armor");
-  private static final Pattern ERROR =
-      Pattern.compile("error|abort|cancel|fail|time_?out|insufficient|malformed|interrupt");
 
   /**
    * With only the answer as its content, and the ending that this shows.
@@ -76,7 +67,7 @@ record Completion(
         reasoned || thoughtEnd.startsWithThought(content),
         writtenTokens,
         asked == Tier.BATCH ? usage.in(asked) : usage,
-        servedBy);
+        signature);
   }
 
   /** Reasoning that is not reported shows as a cut before the answer's first word. */
@@ -106,19 +97,21 @@ record Completion(
     if (finishReason.equals("stop") || finishReason.equals("end_turn")) {
       return Ending.WHOLE;
     }
-    String reason = finishReason.toLowerCase(Locale.ROOT);
-    if (FILTER.matcher(reason).find()) {
-      return Ending.FILTERED;
-    } else if (CUT.matcher(reason).find()) {
+    if (Meaning.WHOLE_END.isIn(finishReason)) {
+      return Ending.WHOLE;
+    } else if (Meaning.CUT_END.isIn(finishReason)) {
       return Ending.CUT_OFF;
-    } else if (ERROR.matcher(reason).find()) {
-      return Ending.BROKEN;
-    } else if (reason.startsWith("tool") || reason.startsWith("function")) {
-      return Ending.TOOL_CALL;
-    }
-    if (reason.equals("refusal")) {
+    } else if (Meaning.EARLY_END.isIn(finishReason)) {
+      return Ending.EARLY;
+    } else if (Meaning.FILTERED_END.isIn(finishReason)) {
+      return Ending.FILTERED;
+    } else if (Meaning.REFUSED_END.isIn(finishReason)) {
       return Ending.REFUSED;
+    } else if (Meaning.TOOL_END.isIn(finishReason)) {
+      return Ending.TOOL_CALL;
+    } else if (Meaning.SCHEMA_END.isIn(finishReason)) {
+      return Ending.SCHEMA_NOT_MET;
     }
-    return FINISHED.matcher(reason).matches() ? Ending.WHOLE : Ending.UNKNOWN;
+    return Meaning.BROKEN_END.isIn(finishReason) ? Ending.BROKEN : Ending.UNKNOWN;
   }
 }

@@ -11,7 +11,7 @@ import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.List;
 
 /** Writes embeddings requests. */
-record EmbeddingPrompt(Model model, Question question, Dialect dialect) implements Prompt {
+record EmbeddingPrompt(Model model, Question question, VectorCoding coding) implements Prompt {
   /** The tokens that a tokenizer may put around each input. */
   private static final int MARK_TOKENS = 4;
 
@@ -42,7 +42,7 @@ record EmbeddingPrompt(Model model, Question question, Dialect dialect) implemen
 
   @Override
   public Encoded encode(List<byte[]> texts, int cap, Tier tier) {
-    boolean base64 = !dialect.refusesBase64;
+    boolean base64 = coding.asksForBase64(tier == Tier.BATCH);
     byte[] body =
         Bodies.request(
             model,
@@ -59,25 +59,38 @@ record EmbeddingPrompt(Model model, Question question, Dialect dialect) implemen
     int rows = texts.size();
     long tokens = inputTokens(rows, texts.stream().mapToLong(text -> text.length).sum());
     int replyBytes = Math.clamp((rows + 1L) * REPLY_BYTES_PER_ROW, 0, MAX_REPLY_BYTES);
+    CutInputs cut = CutInputs.ofEmbeddings(texts);
     return new Encoded(
         new Post("embeddings", body, replyBytes),
-        reply -> decode(reply, rows, tokens, base64, tier));
+        reply -> decode(reply, rows, tokens, cut, base64, tier));
   }
 
-  private Outcome decode(Reply reply, int rows, long tokens, boolean base64, Tier tier) {
-    Outcome vectors = reply.status() == 200 ? Vectors.read(reply.body(), rows, tokens) : null;
-    if (tier == Tier.BATCH && vectors instanceof Outcome.Answered answered) {
-      return new Outcome.Answered(
-          answered.results(), answered.usage().in(tier), answered.servedBy());
+  private Outcome decode(
+      Reply reply, int rows, long tokens, CutInputs cut, boolean base64, Tier tier) {
+    Vectors.Read read = reply.status() == 200 ? Vectors.read(reply.body(), rows, tokens) : null;
+    if (read == null) {
+      Refusal refusal = new Refusal(model, reply, tokens);
+      return base64 && refusal.isAboutEncoding() ? askPlainly(refusal.usage()) : refusal.outcome();
     }
-    if (vectors != null) {
-      return vectors;
+    if (!(read.outcome() instanceof Outcome.Answered answered)) {
+      // Numbers of another width may not add up to whole floats.
+      return base64 && read.inBase64() && !coding.isProven()
+          ? askPlainly(read.outcome().usage())
+          : read.outcome();
     }
-    Refusal refusal = new Refusal(model, reply, Bodies.parse(reply.body()));
-    if (base64 && refusal.isAboutEncoding()) {
-      dialect.refusesBase64 = true;
-      return new Outcome.Reworded(TokenUsage.NONE);
+    if (!read.inBase64()) {
+      coding.sawPlain(answered.results());
+    } else if (base64 && !coding.admits(answered.results())) {
+      return askPlainly(answered.usage());
     }
-    return refusal.outcome();
+    return cut.check(
+        tier == Tier.BATCH
+            ? answered.with(answered.results(), answered.usage().in(tier))
+            : answered);
+  }
+
+  private Outcome askPlainly(TokenUsage billed) {
+    coding.giveUp();
+    return new Outcome.Reworded(billed);
   }
 }

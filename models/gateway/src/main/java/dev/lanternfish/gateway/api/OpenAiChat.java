@@ -10,6 +10,7 @@ import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.api.JsonFields.Field;
+import dev.lanternfish.gateway.provider.Signature;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.IOException;
 import java.util.Set;
@@ -45,6 +46,7 @@ final class OpenAiChat implements ChatApi {
   private static final Field REFUSAL = REPLY.add("choices.0.message.refusal");
   private static final Field REASONING = REPLY.add("choices.0.message.reasoning");
   private static final Field REASONING_CONTENT = REPLY.add("choices.0.message.reasoning_content");
+  private static final Field PROMPT_TOKENS = REPLY.add("usage.prompt_tokens");
   private static final Field WRITTEN_TOKENS = REPLY.add("usage.completion_tokens");
   private static final Field REASONING_TOKENS =
       REPLY.add("usage.completion_tokens_details.reasoning_tokens");
@@ -85,6 +87,11 @@ final class OpenAiChat implements ChatApi {
   }
 
   @Override
+  public boolean mayForbidStoring() {
+    return !parameters.has("store");
+  }
+
+  @Override
   public byte[] write(Request request, byte[] text) {
     return Bodies.request(model, json -> write(json, request, text));
   }
@@ -96,6 +103,9 @@ final class OpenAiChat implements ChatApi {
     }
     json.writeNumberField(
         request.newCapField() ? "max_completion_tokens" : "max_tokens", request.cap());
+    if (request.forbidsStoring()) {
+      json.writeBooleanField("store", false);
+    }
     if (request.flex()) {
       json.writeStringField("service_tier", "flex");
     }
@@ -160,6 +170,16 @@ final class OpenAiChat implements ChatApi {
         thoughtLength > 0 || Bodies.count(reply.get(REASONING_TOKENS)) > 0,
         Bodies.count(reply.get(WRITTEN_TOKENS)),
         reply.get(TIER).asText().equals("flex") ? usage.in(Tier.FLEX) : usage,
-        reply.get(MODEL).asText(""));
+        signature(reply));
+  }
+
+  static Signature signature(byte[] body) {
+    return signature(REPLY.read(body));
+  }
+
+  private static Signature signature(JsonFields.Values reply) {
+    return new Signature(
+        reply.get(MODEL).asText(""),
+        Bodies.isZero(reply.get(PROMPT_TOKENS)) && Bodies.isZero(reply.get(WRITTEN_TOKENS)));
   }
 }

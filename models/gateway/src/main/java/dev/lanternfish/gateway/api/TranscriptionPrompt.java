@@ -18,6 +18,7 @@ import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.gateway.provider.Signature;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.time.Duration;
 import java.util.List;
@@ -120,7 +121,7 @@ record TranscriptionPrompt(Model model, Question question) implements Prompt {
     JsonFields.Values values = REPLY.read(reply.body());
     JsonNode text = values.get(TEXT);
     if (reply.status() != 200 || !text.isTextual()) {
-      return new Refusal(model, reply, Bodies.parse(reply.body())).outcome();
+      return new Refusal(model, reply, estimatedInput).outcome();
     }
     long seconds = Bodies.count(values.get(BILLED_SECONDS));
     TokenUsage usage =
@@ -137,7 +138,7 @@ record TranscriptionPrompt(Model model, Question question) implements Prompt {
                 "the transcript stops at the model's output limit: split the recording")
             : new Result.Value(
                 requireNonNullElse(new AnswerShape.Text().encode(text), AnswerShape.Text.empty()));
-    return new Outcome.Answered(List.of(result), usage, "");
+    return new Outcome.Answered(List.of(result), usage, Signature.NONE);
   }
 
   /**

@@ -13,6 +13,7 @@ final class UsageFields {
   private final JsonFields.Field output;
   private final JsonFields.Field total;
   private final JsonFields.Field cached;
+  private final JsonFields.Field liteLlmCached;
   private final JsonFields.Field cacheWrite;
   private final JsonFields.Field liteLlmCacheWrite;
 
@@ -24,6 +25,7 @@ final class UsageFields {
     output = fields.add(prefix + "output_tokens");
     total = fields.add(prefix + "total_tokens");
     cached = fields.add(prefix + "prompt_tokens_details.cached_tokens");
+    liteLlmCached = fields.add(prefix + "cache_read_input_tokens");
     cacheWrite = fields.add(prefix + "prompt_tokens_details.cache_write_tokens");
     liteLlmCacheWrite = fields.add(prefix + "cache_creation_input_tokens");
   }
@@ -36,19 +38,19 @@ final class UsageFields {
     long in = Math.max(count(reply.get(prompt)), count(reply.get(input)));
     long out = Math.max(count(reply.get(completion)), count(reply.get(output)));
     long both = count(reply.get(total));
+    long read = Math.max(count(reply.get(cached)), count(reply.get(liteLlmCached)));
+    long written = Math.max(count(reply.get(cacheWrite)), count(reply.get(liteLlmCacheWrite)));
+    if (read + written > in) {
+      // A gateway in front of Anthropic may leave the cache's tokens out of the input, as that
+      // does.
+      in += read + written;
+    }
     boolean reported = in > 0 && (out > 0 || estimatedOutput == 0);
     if (in == 0) {
       in = both > out ? both - out : estimatedInput;
     }
     out = Math.max(out, both - in);
-    long read = Math.min(in, count(reply.get(cached)));
-    long written = Math.max(count(reply.get(cacheWrite)), count(reply.get(liteLlmCacheWrite)));
     return new TokenUsage(
-        in,
-        read,
-        Math.min(written, in - read),
-        out > 0 ? out : estimatedOutput,
-        Tier.STANDARD,
-        reported);
+        in, read, written, out > 0 ? out : estimatedOutput, Tier.STANDARD, reported);
   }
 }

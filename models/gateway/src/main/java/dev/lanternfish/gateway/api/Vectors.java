@@ -9,6 +9,7 @@ import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.gateway.provider.Signature;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -38,18 +39,26 @@ final class Vectors {
   private final byte[] body;
   private final JsonParser json;
   private ByteBuffer numbers = ByteBuffer.wrap(NOTHING);
+  private boolean inBase64;
 
   private Vectors(byte[] body, JsonParser json) {
     this.body = body;
     this.json = json;
   }
 
-  /** Null if the body holds no items. */
-  static @Nullable Outcome read(byte[] body, int rows, long estimatedInput) {
+  /**
+   * @param inBase64 whether any vector was
+   */
+  record Read(Outcome outcome, boolean inBase64) {}
+
+  /** Null if the body holds no items, or is malformed. */
+  static @Nullable Read read(byte[] body, int rows, long estimatedInput) {
     try (JsonParser json = JSON.createParser(body)) {
-      return new Vectors(body, json).reply(rows, estimatedInput);
+      var vectors = new Vectors(body, json);
+      Outcome outcome = vectors.reply(rows, estimatedInput);
+      return outcome == null ? null : new Read(outcome, vectors.inBase64);
     } catch (IOException | IllegalArgumentException _) {
-      return Bodies.MALFORMED;
+      return null;
     }
   }
 
@@ -85,6 +94,7 @@ final class Vectors {
         index = json.getValueAsInt(-1);
       } else if (field.equals("embedding") && value == JsonToken.VALUE_STRING) {
         floats = base64();
+        inBase64 = true;
       } else if (field.equals("embedding") && value == JsonToken.START_ARRAY) {
         floats = numbers();
       }
@@ -131,6 +141,6 @@ final class Vectors {
       results[index] =
           SHAPE.isAnswer(item.floats()) ? new Result.Value(item.floats()) : NO_DIRECTION;
     }
-    return new Outcome.Answered(List.of(results), usage, servedBy);
+    return new Outcome.Answered(List.of(results), usage, new Signature(servedBy, false));
   }
 }

@@ -23,9 +23,13 @@ public record Reply(int status, Duration retryAfter, boolean noRetry, byte[] bod
     if (status == 200) {
       return new Reply(status, Duration.ZERO, false, body);
     }
-    long millis = Math.clamp(retryAfterMillis(headers), 0, MAX_RETRY_AFTER_MILLIS);
     boolean noRetry = String.valueOf(headers.apply("x-should-retry")).equals("false");
-    return new Reply(status, Duration.ofMillis(millis), noRetry, body);
+    return new Reply(status, boundedWait(retryAfterMillis(headers)), noRetry, body);
+  }
+
+  /** As much of a wait that a gateway has named as is worth keeping to. */
+  public static Duration boundedWait(long millis) {
+    return Duration.ofMillis(Math.clamp(millis, 0, MAX_RETRY_AFTER_MILLIS));
   }
 
   private static long retryAfterMillis(Function<String, @Nullable CharSequence> headers) {

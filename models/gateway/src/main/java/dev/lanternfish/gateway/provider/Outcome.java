@@ -7,9 +7,8 @@ import java.util.List;
 
 /** What a reply says. Who is to blame for a failure is for the caller to prove. */
 public sealed interface Outcome {
-  default TokenUsage usage() {
-    return TokenUsage.NONE;
-  }
+  /** What the reply bills. An error may bill too. */
+  TokenUsage usage();
 
   /**
    * The gateway's own words, with anything like a key masked. They can quote a row, so only those
@@ -21,17 +20,28 @@ public sealed interface Outcome {
 
   /**
    * @param results one for each input, in the inputs' order
-   * @param servedBy the model that the reply names, or empty
    */
-  record Answered(List<Result> results, TokenUsage usage, String servedBy) implements Outcome {
+  record Answered(List<Result> results, TokenUsage usage, Signature signature) implements Outcome {
+    public Answered with(List<Result> others, TokenUsage billed) {
+      return new Answered(others, billed, signature);
+    }
+
     /** A reply that echoes its route's own name for the model does not say which model that is. */
     public String servedBy(Model asked) {
       boolean hasOwnName = !asked.remoteName().equals(asked.pool().baseName());
-      return hasOwnName && servedBy.equals(asked.remoteName()) ? "" : servedBy;
+      return hasOwnName && signature.name().equals(asked.remoteName()) ? "" : signature.name();
     }
   }
 
-  /** A packed reply that cannot be trusted: each row must be asked about alone. */
+  /**
+   * It has the form of an answer, but is not known to be the model's whole answer. That may be the
+   * gateway's doing or the input's.
+   *
+   * @param failure a whole sentence, for a row or a statement that gets nothing else
+   */
+  record Unusable(Result.Failure failure, TokenUsage usage) implements Outcome {}
+
+  /** A reply about several rows that cannot be trusted: each row must be asked about alone. */
   record BadPack(TokenUsage usage) implements Outcome {}
 
   /**
@@ -39,20 +49,22 @@ public sealed interface Outcome {
    *
    * @param mayBeCrowded whether the open requests may have filled one context together
    */
-  record BadInput(Result.Failure failure, boolean mayBeCrowded) implements Outcome {}
+  record BadInput(Result.Failure failure, boolean mayBeCrowded, TokenUsage usage)
+      implements Outcome {}
 
   /** The gateway takes fewer inputs in a request: {@code most}, or 0 if it does not say. */
-  record TooManyInputs(int most) implements Outcome {}
+  record TooManyInputs(int most, TokenUsage usage) implements Outcome {}
 
   /** A refusal that does not say whether the input or the whole kind of request is wrong. */
-  record Unexplained(SqlException error, String detail) implements Outcome {}
+  record Unexplained(SqlException error, String detail, TokenUsage usage) implements Outcome {}
 
   /**
    * The gateway says that every request like this one will fail.
    *
    * @param unpaid whether that is for want of credit
    */
-  record Fatal(SqlException error, String detail, boolean unpaid) implements Outcome {}
+  record Fatal(SqlException error, String detail, boolean unpaid, TokenUsage usage)
+      implements Outcome {}
 
   /**
    * The provider has learned something of the model's dialect: encode the request again. This costs
@@ -61,10 +73,10 @@ public sealed interface Outcome {
   record Reworded(TokenUsage usage) implements Outcome {}
 
   /** A rate limit, which delays the inputs and costs them no attempt. */
-  record Throttled(Duration retryAfter, String detail) implements Outcome {}
+  record Throttled(Duration retryAfter, String detail, TokenUsage usage) implements Outcome {}
 
   /** A 429 "Request too large", which is sometimes a rate limit and sometimes permanent. */
-  record Oversized(Duration retryAfter) implements Outcome {}
+  record Oversized(Duration retryAfter, TokenUsage usage) implements Outcome {}
 
   /**
    * Worth another attempt.

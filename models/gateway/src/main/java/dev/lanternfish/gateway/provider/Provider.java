@@ -14,6 +14,9 @@ public interface Provider {
   /** What a successful reply says that it cost, for when its request is lost. */
   TokenUsage usage(Gateway.Api api, byte[] reply, long estimatedInput, long estimatedOutput);
 
+  /** Who a chat reply says has written it. */
+  Signature signature(Gateway.Api api, byte[] reply);
+
   /** Whether requests set this field themselves, so that a model's parameters may not. */
   boolean reserves(Gateway.Api api, String field);
 }

@@ -197,18 +197,21 @@ class RealRepliesTest extends ProviderFixture {
     assertThat(read(classify, ONE, 400, SCHEMA_REFUSED)).isInstanceOf(Outcome.Reworded.class);
     assertThat(alsoRefused.decode(reply(400, SCHEMA_REFUSED))).isInstanceOf(Outcome.Reworded.class);
     assertThat(request(classify).at(labels).asText()).isEqualTo("27” monitor");
-    assertThat(values(classify, answer(classify, ONE, "{'answer':'27” monitor'}")))
-        .containsExactly("27\" monitor");
+    Prompt.Decoder withStandIns = classify.encode(ONE, 9).decoder();
 
     assertThat(read(classify, ONE, 400, SCHEMA_REFUSED)).isInstanceOf(Outcome.Reworded.class);
     assertThat(request(classify).has("response_format")).isFalse();
     assertThat(request(classify).at("/messages/0/content").asText()).contains("{\"answer\":");
+    String answer = "{'choices':[{'message':{'content':'{\\'answer\\':\\'27” monitor\\'}'}}]}";
+    assertThat(values(classify, withStandIns.decode(reply(200, answer))))
+        .containsExactly("27\" monitor");
     assertThat(read(classify, ONE, 400, SCHEMA_REFUSED)).isInstanceOf(Outcome.Unexplained.class);
   }
 
   @Test
   void base64IsGivenUpWhereItIsRefused() {
     String refusal = "{'error':{'message':'ollama does not support parameters: encoding_format'}}";
+    read(embed, ONE, 200, "{'data':[{'embedding':[1]}]}");
     assertThat(read(embed, ONE, 400, refusal)).isInstanceOf(Outcome.Reworded.class);
     assertThat(request(embed).has("encoding_format")).isFalse();
     assertThat(read(embed, ONE, 400, refusal)).isInstanceOf(Outcome.Unexplained.class);
@@ -222,7 +225,7 @@ class RealRepliesTest extends ProviderFixture {
 
     assertThat(values(embed, outcome).getLast()).isEqualTo("OFF_SCHEMA");
     assertThat(values(embed, outcome).getFirst()).isNotEqualTo("OFF_SCHEMA");
-    assertThat(((Outcome.Answered) outcome).servedBy()).isEqualTo("v2");
+    assertThat(((Outcome.Answered) outcome).signature().name()).isEqualTo("v2");
   }
 
   @Test

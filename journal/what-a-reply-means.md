@@ -1,0 +1,51 @@
+# What a reply means
+
+## The problem
+
+An independent tester (a model) replayed replies that users of other systems had reported, and seven went wrong: [Z5100](bugs/Z5100-billed-reply-without-choices.md) to [Z5106](bugs/Z5106-cut-prompt-is-accepted.md).
+Four had one root. Loose patterns decided what a reply meant, and a match could fail a row. The other three trusted a 200 without reading its name, counts or coding. No provider was called for any of this.
+
+## Wordings
+
+| option | why not |
+|---|---|
+| Recognise any stated limit on length, as the tester suggested | A limit on tokens for a minute is a stated limit too. That is how Z5102 came about |
+| Give every refusal a trial by size | Probes of a text that really is too long fail as well, so its row would wait for ever |
+| Wait a minute before believing `insufficient_quota` | Spent credit would take a minute to fail a query, for the sake of one provider whose message can be told |
+
+So the phrases that fail a row are exact, and stand in one table. Whatever is not there goes to [the experiment](blame.md). That can cost tries, or hold a long row until `max_input_bytes` is set, and the job then quotes the gateway.
+Nine of the old patterns have no source that we could find again. They are kept, and marked as unconfirmed.
+
+The first guess was that only errors had this fault. Finish reasons had it too: any with `context` or `block` in it failed its row at once, as did any unknown one. They are now judged as an unexplained 400 is.
+The price is that a row which always gets an unknown one is bought several times.
+
+The generated test then found that rows which a gateway turns away gave no reason for their first minute, and again each time their trial was repeated. They now give one after 5 s.
+
+## Names
+
+The requested name is often not the one in the reply, so refusing all others would break every Azure deployment. Probes decide instead.
+
+- **Replies are held, not bought again.** A worker's first wave can be thousands of requests. The request simply counts as open until the probes are back, so cancels and shared calls need nothing new.
+- **A name is learned once.** If probes could agree again, they would agree on the fallback whenever it answered everything, which is the case to catch.
+- **Agreement is a lead, not a run.** Three equal probes in a row come by chance from a stand-in that writes a quarter of the replies. A name needs a lead of 4 over all others, or of 10 once two names have been seen. These figures come from the odds of a random walk.
+- **`served_as` turns learning off.** Otherwise nothing could protect a worker that starts while a fallback answers everything.
+- **The name is not kept in the store.** That would protect such a worker too, but needs a new kind of file, with its backup, erasure and loss.
+- **A batch's lines vote in place of probes.** Its collector has no permits, and answers that come after a cancel have no job left to probe for them.
+
+Embeddings keep their own check, which is in the store and fails the statement at the first difference.
+
+## Cut inputs
+
+A bound by bytes alone fails good rows, since one token can hold a line of dashes. So the bound is the lower of three quarters of the words and an eighth of the bytes. For English, a cut shows once about half is lost.
+A count under 500, or 120 for embeddings, is ignored: no context is so small, and some gateways report a constant.
+
+A reply about many embeddings has one count, in which a long text's cut can hide. So a text over 4 kB goes alone, until one nearly as long has been read whole. That costs requests only in a worker's first wave.
+
+## Base64
+
+Asking once in each coding would cost a call that no row wants. Instead the first requests ask for plain numbers, and later ones in base64 must give vectors of the same size and magnitude.
+A gateway that sends base64 whatever it is asked cannot be checked, and is taken to follow the API.
+
+## `store`
+
+Gemini and Cerebras refuse the field. Sending it only to OpenAI's own hosts would miss every company gateway in front of them. So it is sent to all, and dropped where a refusal names it before any request with it was answered.

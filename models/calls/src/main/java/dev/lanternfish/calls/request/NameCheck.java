@@ -1,0 +1,143 @@
+package dev.lanternfish.calls.request;
+
+import com.google.common.base.Ascii;
+import com.google.common.base.CharMatcher;
+import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.gateway.provider.Signature;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps what a guardrail or a fallback has written from being taken for a chat model's answer, on
+ * one route of one site. A gateway may also have a name of its own for the model, as Azure has for
+ * a deployment. So while its {@link ServedName} is open, replies under an unknown name are held
+ * back, and probes ask who answers.
+ */
+final class NameCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(NameCheck.class);
+
+  /** If so many have not agreed, replies are held back no longer. */
+  private static final int MOST_PROBES = 40;
+
+  private static final int LONGEST_NAME = 100;
+
+  private record Held(Outcome.Answered reply, long at) {}
+
+  private final Model model;
+  private final ServedName served;
+  private final Loop loop;
+  private final NameVotes votes = new NameVotes();
+  private final Map<CallGroup, Held> held = new LinkedHashMap<>();
+  private int probes;
+  private boolean hasWarned;
+
+  NameCheck(Model model, ServedName served, Loop loop) {
+    this.model = model;
+    this.served = served;
+    this.loop = loop;
+  }
+
+  /** Says whether the request must count as open until more is known. It then ends again. */
+  boolean holdsBack(CallGroup group, Outcome outcome, long now) {
+    if (group.isProbe()
+        || group.isInherited()
+        || !(outcome instanceof Outcome.Answered reply)
+        || isOwn(reply)
+        || !isUndecided()) {
+      return false;
+    }
+    votes.note(reply.signature());
+    held.put(group, new Held(reply, now));
+    return true;
+  }
+
+  /** The outcome, unless it is another's answer. */
+  Outcome screen(CallGroup group, Outcome outcome) {
+    if (!(outcome instanceof Outcome.Answered reply)) {
+      return outcome;
+    }
+    if (group.isProbe() && (!isOwn(reply) || !held.isEmpty())) {
+      // A gateway may send long requests to another model.
+      if (group.textBytes <= ProbeText.USUAL_BYTES) {
+        vote(reply.signature());
+      }
+      loop.execute(this::releaseIfDecided);
+    }
+    if (isOwn(reply)) {
+      return outcome;
+    }
+    if (!group.isProbe() || !isUndecided()) {
+      return unusable(reply);
+    }
+    // A stand-in may see what the model does not, so such a probe is sent again.
+    return group.provesSight ? new Outcome.Reworded(reply.usage()) : outcome;
+  }
+
+  private void vote(Signature probe) {
+    if (served.isOpen(model)) {
+      probes++;
+      votes.add(probe);
+      if (votes.winner() instanceof String name) {
+        served.agree(name);
+      }
+    }
+  }
+
+  /** Vectors have a check of their own, which outlasts the worker. */
+  private boolean isOwn(Outcome.Answered reply) {
+    return model.kind() != Model.Kind.CHAT || served.admits(reply.signature(), model);
+  }
+
+  private boolean isUndecided() {
+    return served.isOpen(model) && probes < MOST_PROBES;
+  }
+
+  /** At least how many more probes the held replies wait for. */
+  int probesWanted() {
+    return !held.isEmpty() && isUndecided() ? Math.min(votes.missing(), MOST_PROBES - probes) : 0;
+  }
+
+  /** Another site's replies can decide it too. */
+  void releaseIfDecided() {
+    while (!held.isEmpty() && !isUndecided()) {
+      CallGroup group = held.keySet().iterator().next();
+      if (held.remove(group) instanceof Held(Outcome.Answered reply, long at)) {
+        group.ended(reply, at);
+      }
+    }
+  }
+
+  /** Gives the held replies up, so that their calls are sent again. */
+  void abortHeld() {
+    List.copyOf(held.keySet()).forEach(CallGroup::abort);
+  }
+
+  void closed(CallGroup group) {
+    if (!held.isEmpty()) {
+      held.remove(group);
+    }
+  }
+
+  private Outcome unusable(Outcome.Answered reply) {
+    String name =
+        Ascii.truncate(
+            CharMatcher.javaIsoControl().removeFrom(reply.signature().name()), LONGEST_NAME, "...");
+    String message =
+        ("gateway \"%s\" answered as \"%s\" for model \"%s\"; if that is the same model, add the"
+                + " name to its option served_as")
+            .formatted(model.gateway().name(), name, model.name());
+    if (!hasWarned) {
+      hasWarned = true;
+      LOG.warn("A reply is not used: {}", message);
+    }
+    return new Outcome.Unusable(
+        new Result.Failure(Answer.Reason.ATTEMPTS_USED_UP, message), reply.usage());
+  }
+}

@@ -1,0 +1,35 @@
+package dev.lanternfish.calls.request;
+
+import dev.lanternfish.core.model.Model;
+import dev.lanternfish.gateway.provider.Signature;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What one gateway calls a chat model in its replies, as far as this worker has seen. Once that is
+ * known, a reply under any other name is a stand-in's, however many there are.
+ */
+public final class ServedName {
+  private boolean usesOwnName;
+  private @Nullable String agreed;
+
+  /** Whether the reply is known to be the model's. One that names no model is taken to be. */
+  public boolean admits(Signature reply, Model model) {
+    if (reply.name().isEmpty()) {
+      return true;
+    }
+    if (reply.names(model)) {
+      usesOwnName = true;
+      return true;
+    }
+    return !usesOwnName && model.servedAs().isEmpty() && reply.stem().equals(agreed);
+  }
+
+  /** Whether a name on which replies agree may yet be taken for the model's. */
+  public boolean isOpen(Model model) {
+    return !usesOwnName && model.servedAs().isEmpty() && agreed == null;
+  }
+
+  void agree(String stem) {
+    agreed = stem;
+  }
+}

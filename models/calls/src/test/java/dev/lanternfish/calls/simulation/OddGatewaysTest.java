@@ -1,0 +1,264 @@
+package dev.lanternfish.calls.simulation;
+
+import static dev.lanternfish.calls.simulation.OddReplies.chat;
+import static dev.lanternfish.calls.simulation.OddReplies.pick;
+import static dev.lanternfish.calls.simulation.OddReplies.reply;
+import static dev.lanternfish.calls.simulation.OddReplies.standIn;
+import static dev.lanternfish.calls.simulation.Run.rows;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.common.base.Throwables;
+import dev.lanternfish.calls.simulation.Service.Arrival;
+import dev.lanternfish.calls.simulation.Service.Odd;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Quota;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Gateways whose replies are not what they seem, or mean nothing that is known. {@code
+ * -Dseeds=10000} searches further, and {@code -Dseed=N} starts there.
+ */
+class OddGatewaysTest extends Simulated {
+  private static final String LONG_TEXT = "The parcel is late. ".repeat(150);
+  private static final List<String> NAMES =
+      List.of("quill", "", "acme/Quill-2026-03-01", "us.acme.quill-20260301", "atlas-large");
+
+  private enum Victims {
+    SOME,
+    LONG,
+    ALL
+  }
+
+  static IntStream seeds() {
+    int first = Integer.getInteger("seed", 0);
+    return IntStream.range(first, first + Integer.getInteger("seeds", 100));
+  }
+
+  /** The oracle is the same job at a gateway that has no spell, and the gateway's own books. */
+  @ParameterizedTest
+  @MethodSource("seeds")
+  void aSpellOfOddRepliesCostsNoRowAndIsExplainedAndCounted(int seed) {
+    var random = new Random(seed * 1_000_003L);
+    start(seed, 1 + random.nextInt(3), new Quota(300, 0, 0, 0));
+    String name = pick(random, NAMES);
+    gateway.signs = _ -> name;
+    Function<Arrival, Odd> odd = OddReplies.any(random);
+    Victims victims = pick(random, List.of(Victims.values()));
+    double share = random.nextDouble(0.05, 0.7);
+    int seconds = pick(random, List.of(3, 20, 150));
+    world.job(rows("earlier", 50)).finish().assertRight();
+    // Only a declaration tells a stand-in from a model that has never been named.
+    List<String> servedAs = name.isEmpty() ? List.of("quill") : List.of();
+
+    int before = gateway.arrivals.size();
+    double end = world.time.seconds() + seconds;
+    Predicate<Arrival> isVictim =
+        request ->
+            switch (victims) {
+              case SOME -> world.time.random.nextDouble() < share;
+              case LONG -> request.bytes() > 1000;
+              case ALL -> true;
+            };
+    gateway.oddly =
+        request -> world.time.seconds() < end && isVictim.test(request) ? odd.apply(request) : null;
+    List<String> texts =
+        IntStream.range(0, 200)
+            .mapToObj(i -> (i % 40 == 0 ? LONG_TEXT : i == 99 ? "REFUSED " : "row ") + i)
+            .toList();
+    Run job = world.job(texts).with(run -> run.servedAs = servedAs).start();
+    for (int spans = 1; spans <= seconds / 30 - 1; spans++) {
+      int answered = job.answered;
+      boolean explained =
+          world.time.runUntil(
+              () ->
+                  job.hasEnded() || job.answered > answered || job.ledger.waitingFor().isPresent(),
+              30);
+      assertThat(explained).as("a reason for half a minute without a row").isTrue();
+      world.time.run(end - seconds + 30 * spans - world.time.seconds());
+    }
+
+    job.finish().assertRightSoFar();
+    if (victims == Victims.ALL && job.error != null) {
+      assertFailedFor(job, "gateway");
+    } else {
+      job.assertRight();
+      List<Arrival> bought = gateway.arrivals.subList(before, gateway.arrivals.size());
+      assertThat(job.stats().outputTokens())
+          .as("the tokens counted")
+          .isGreaterThanOrEqualTo(
+              bought.stream().filter(Arrival::wasRead).mapToLong(each -> each.outputTokens).sum());
+    }
+    gateway.oddly = _ -> null;
+    world.job(texts).finish().assertRight();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aTextThatWasCutFailsAndNoOtherDoes(int seed) {
+    var random = new Random(seed * 1_000_003L);
+    gateway.contextTokens = pick(random, List.of(512, 2048, 4096));
+    int fitting = (int) gateway.contextTokens * 4 / 20 - 1;
+    List<String> texts =
+        IntStream.range(0, 300)
+            .mapToObj(
+                i ->
+                    "The parcel is late. "
+                            .repeat(
+                                i % 30 == 7
+                                    ? fitting * random.nextInt(3, 8)
+                                    : random.nextInt(fitting))
+                        + i)
+            .toList();
+    Run job = world.job(texts);
+    job.function = seed % 2 == 0 ? ModelFunction.EMBED : ModelFunction.SUMMARIZE;
+
+    assertThat(job.finish().error).isNull();
+    assertThat(texts)
+        .allMatch(
+            text ->
+                job.outcomes.get(text) instanceof Answer.Value
+                    == text.length() <= 4 * gateway.contextTokens);
+  }
+
+  @Test
+  void aGatewaysOwnNameForTheModelCostsAFewProbesOnceAndNoRowTwice() {
+    gateway.signs = _ -> "atlas-large";
+    world.job(rows("row", 2000)).finish().assertRight();
+    world.query(rows("more", 10)).finish().assertRight();
+
+    assertThat(gateway.arrivals).filteredOn(Arrival::isProbe).hasSize(3 * 4);
+    assertThat(gateway.arrivals).hasSize(2010 + 3 * 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8})
+  void aStandInThatWritesSomeOfTheFirstRepliesIsNotTakenForTheModel(int seed) {
+    start(seed, 3, new Quota(1000, 0, 0, 0));
+    gateway.signs = _ -> "atlas-large";
+    gateway.oddly =
+        request -> world.time.random.nextInt(5) == 0 ? standIn("pebble").apply(request) : null;
+    world.job(rows("row", 500)).finish().assertRight();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"quill", "atlas-large"})
+  void onceTheNameIsKnownAStandInForEverythingFailsTheStatementUntilItIsDeclared(String name) {
+    gateway.signs = _ -> name;
+    world.job(rows("earlier", 50)).finish().assertRight();
+    gateway.signs = _ -> "pebble-mini";
+
+    Run job = world.job(rows("row", 50)).finish();
+
+    assertFailedFor(job, "\"pebble-mini\"", "served_as");
+    assertThat(job.outcomes).isEmpty();
+    world
+        .job(rows("row", 50))
+        .with(run -> run.servedAs = List.of("pebble-mini"))
+        .finish()
+        .assertRight();
+  }
+
+  @Test
+  void probesAgreeOnNoNameWhereOneIsDeclared() {
+    gateway.signs = _ -> "pebble-mini";
+    Run job = world.job(rows("row", 50)).with(run -> run.servedAs = List.of("atlas")).finish();
+    assertFailedFor(job, "\"pebble-mini\"");
+  }
+
+  @Test
+  void probesDoNotAgreeOnAGuardrailThatCountsNoTokens() {
+    var notice = new HashMap<>(chat("Blocked.", "stop", "guardrail"));
+    notice.put("usage", Map.of("prompt_tokens", 0, "completion_tokens", 0));
+    gateway.oddly = reply(200, notice, false)::apply;
+
+    Run query = world.query(rows("row", 50)).finish();
+
+    assertFailedFor(query, "\"guardrail\"");
+    assertThat(query.outcomes).isEmpty();
+  }
+
+  @Test
+  void aTextThatOnlyAStandInAnswersFailsAlone() {
+    gateway.oddly =
+        request -> request.texts.contains("CUTOFF") ? standIn("guardrail").apply(request) : null;
+    world.job(with(rows("row", 200), "CUTOFF")).finish().assertRight();
+  }
+
+  @Test
+  void aCancelWhileRepliesAreHeldBackLeavesAnotherStatementItsAnswers() {
+    gateway.signs = _ -> "atlas-large";
+    gateway.slowdown = request -> request.isProbe() ? 5 : 0;
+    Run first = world.query(rows("row", 50)).start();
+    Run second = world.query(rows("row", 50)).start();
+    world.time.run(2);
+    assertThat(first.outcomes).isEmpty();
+
+    first.cancel();
+
+    second.finish().assertRight();
+  }
+
+  @Test
+  void aSchemaThatWasNotMetIsTriedOnceMore() {
+    Function<Arrival, Odd> missed = reply(200, chat("{", "schema_enforcement_failed", ""), true);
+    gateway.oddly =
+        request ->
+            request.texts.contains("CUTOFF")
+                    || (request.texts.contains("row 7") && gateway.requestsFor("row 7") == 1)
+                ? missed.apply(request)
+                : null;
+
+    Run job = world.job(with(rows("row", 50), "CUTOFF")).finish().assertRight();
+
+    assertThat(gateway.arrivals).hasSize(51 + 2);
+    assertThat(job.outcomes.get("CUTOFF")).asString().contains("OFF_SCHEMA");
+  }
+
+  @Test
+  void aBadKeyBehindARouterThatMostlyAnswers429FailsTheJob() {
+    gateway.refusalWords = "No deployments available for selected model, Try again in 5 seconds.";
+    // LiteLLM passes on three refusals, and then rests the deployment.
+    List<Double> refusedAt = new ArrayList<>();
+    gateway.rule =
+        _ -> {
+          double now = world.time.seconds();
+          boolean rests = refusedAt.size() >= 3 && now - refusedAt.get(refusedAt.size() - 3) < 5;
+          return !rests && refusedAt.add(now) ? 401 : 429;
+        };
+    assertFailedFor(world.job(rows("row", 50)).finish(), "refused the API key");
+  }
+
+  @Test
+  void aLimitInUnknownWordsIsQuotedWhileItsRowWaits() {
+    gateway.refusalWords = "Body over 1 kB.";
+    gateway.rule = request -> request.bytes() > 1000 ? 400 : 200;
+    Run job = world.job(List.of("row", LONG_TEXT)).start();
+    world.time.run(100);
+    assertThat(job.ledger.waitingFor().orElseThrow())
+        .contains("Body over 1 kB.", "max_input_bytes");
+  }
+
+  private static void assertFailedFor(Run run, String... words) {
+    assertThat(run.error).hasMessageContainingAll(words);
+    assertThat(Throwables.getRootCause(run.error))
+        .isInstanceOfSatisfying(
+            SqlException.class,
+            error ->
+                assertThat(error.state())
+                    .isEqualTo(SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION));
+  }
+}

@@ -1,0 +1,90 @@
+package dev.lanternfish.gateway.api;
+
+import dev.lanternfish.core.model.Answer.Reason;
+import dev.lanternfish.gateway.provider.Outcome;
+import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.gateway.provider.TokenUsage;
+import java.util.List;
+
+/**
+ * Notices that a server, such as Ollama, has cut an input to its context and answered about the
+ * rest: its reply counts fewer tokens than any tokenizer would. For English, that shows once about
+ * half of the text is lost.
+ *
+ * @param smallestContext a lower count is no cut, but a gateway that does not really count
+ * @param leastTokens what every count of the whole request reaches
+ */
+record CutInputs(int smallestContext, long leastTokens) {
+  private static final int SMALLEST_CHAT_CONTEXT = 500;
+  private static final int SMALLEST_EMBEDDING_CONTEXT = 120;
+
+  /** A gateway that estimates by length counts at least one token for so many bytes. */
+  private static final int MOST_BYTES_PER_TOKEN = 8;
+
+  /** A word takes a token or more, but for a few pairs that some tokenizers join. */
+  private static final double LEAST_TOKENS_PER_WORD = 0.75;
+
+  private static final int IDEOGRAPHS_PER_WORD = 4;
+
+  static CutInputs ofChat(byte[] instruction, List<byte[]> texts) {
+    return of(SMALLEST_CHAT_CONTEXT, instruction, texts);
+  }
+
+  static CutInputs ofEmbeddings(List<byte[]> texts) {
+    return of(SMALLEST_EMBEDDING_CONTEXT, new byte[0], texts);
+  }
+
+  private static CutInputs of(int smallestContext, byte[] instruction, List<byte[]> texts) {
+    long bytes = instruction.length;
+    for (byte[] text : texts) {
+      bytes += text.length;
+    }
+    long least = bytes / MOST_BYTES_PER_TOKEN;
+    if (least > smallestContext) {
+      long words = words(instruction) + texts.stream().mapToLong(CutInputs::words).sum();
+      least = Math.min(least, (long) (words * LEAST_TOKENS_PER_WORD));
+    }
+    return new CutInputs(smallestContext, least);
+  }
+
+  /** Bytes alone would not do, since one token can hold a whole line of spaces or dashes. */
+  private static long words(byte[] utf8) {
+    long words = 0;
+    long ideographs = 0;
+    boolean inWord = false;
+    for (byte each : utf8) {
+      int unit = Byte.toUnsignedInt(each);
+      if (unit >= 0xE4 && unit <= 0xE9) {
+        ideographs++;
+      } else if (unit <= ' ') {
+        inWord = false;
+      } else if (!inWord && startsLetterOrDigit(unit)) {
+        inWord = true;
+        words++;
+      }
+    }
+    return words + ideographs / IDEOGRAPHS_PER_WORD;
+  }
+
+  /** From U+2000 on, there are symbols and the scripts that have no spaces. */
+  private static boolean startsLetterOrDigit(int unit) {
+    return unit < 0x80 ? Character.isLetterOrDigit(unit) : unit >= 0xC3 && unit < 0xE2;
+  }
+
+  /** Takes the answers out of a reply that did not read its whole request. */
+  Outcome check(Outcome outcome) {
+    TokenUsage usage = outcome.usage();
+    // Some gateways leave the cache's tokens out of the input. For the others this errs upwards.
+    long counted = usage.inputTokens() + usage.cachedTokens() + usage.cacheWriteTokens();
+    if (counted >= leastTokens
+        || counted < smallestContext
+        || !(outcome instanceof Outcome.Answered answered)) {
+      return outcome;
+    }
+    if (answered.results().size() > 1) {
+      return new Outcome.BadPack(usage);
+    }
+    String message = "the model read only %d tokens of the input".formatted(usage.inputTokens());
+    return answered.with(List.of(new Result.Failure(Reason.INPUT_TOO_LONG, message)), usage);
+  }
+}
