@@ -38,13 +38,13 @@ Numbering equal rows would have served for all of these, but it needs the whole 
 ## Moving what was paid for
 
 A view's answers cannot be bought again, and the store has only hashes, so no upgrade step can compute the new keys. It only notes how each view was keyed, and which jobs were unfinished.
-Their calls then carry both keys. The two have different owners, so the row's node looks under the earlier key, and offers what it finds to the owner of the new one. After one refresh a view has only new keys.
+Their calls then carry both keys. The two have different owners, so the row's node looks under the earlier key, and offers what it finds to the owner of the new one. A view goes on looking until a refresh under `model_cache = 'off'`. An answer that has been copied no longer depends on the plan.
 
 | Option | Why not |
 |---|---|
-| Old views keep their keys for ever | They would go on depending on their plans, and the old code could never go |
+| Old views keep their keys for ever | Every answer would go on depending on the plan, new ones too |
 | Derive the old key from the new origin | The old key follows the finished plan, so only that plan gives it |
-| Keep looking under the old key | It would save the rows that the first refresh does not select, but the view could never list candidates under a LIMIT |
+| Stop looking after one refresh | It was built first, since such a view could then list candidates under a LIMIT. An independent tester (a model) emptied a joined list for that one refresh, and the view lost all 40 answers |
 
 The earlier keys are therefore traced through today's finished plan, by `EarlierViewKeys`. That passes through sorts and LIMITs where 0.5.0 gave up, since a key that was never stored is only a miss. So the switch for old plans could go.
 An unfinished job's scans still number their rows for this, in `EarlierRowKeys`. Staged rows of a join get new files, so their answers are bought again.

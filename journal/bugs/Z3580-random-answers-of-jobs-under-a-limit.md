@@ -10,4 +10,4 @@ so a new plan would make an unfinished job, or a view, buy them again. The rows 
 
 **Left then.** Materialized views, and jobs that 0.4.0 started. A view keys its answers across refreshes, and candidates only across runs. No fix was tried.
 
-**Fix.** With [one key for all random answers](../one-key-for-random-answers.md), both forms of a plan have the same keys. Only an older view's first refresh, which looks for its earlier keys, lists no candidates.
+**Fix.** With [one key for all random answers](../one-key-for-random-answers.md), both forms of a plan have the same keys. An older view lists no candidates while it looks for its earlier keys, which a refresh under `model_cache = 'off'` ends.

@@ -116,7 +116,7 @@ public record RelationEntry(
    * How an earlier release keyed a view's random answers.
    *
    * @param format that of the release, 3 or 4
-   * @param knownByName for format 3, null unless 0.5.0 has refreshed the view
+   * @param knownByName for format 3, null until a later release has refreshed the view
    */
   public record EarlierKeys(int format, @Nullable FilesKnownByName knownByName) {}
 

@@ -19,8 +19,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Notes where the random answers of each materialized view and unfinished job lie, so that its next
- * run copies them to today's keys. It also gives each generation of answers to the views that have
+ * Notes where the random answers of each materialized view and unfinished job lie, so that its
+ * calls copy them to today's keys. It also gives each generation of answers to the views that have
  * it, or to the job that is creating one, so that no new view inherits it.
  */
 public final class RandomAnswersUpgrade {

@@ -45,21 +45,31 @@ record EarlierAnswers(StatementScope scope) {
         .orElse(null);
   }
 
-  /** Null once a refresh has copied the view's answers, and if its query takes no random answer. */
-  @Nullable EarlierKeys ofView(RelationEntry.Materialized view, Table table, Query query) {
-    if (!(view.earlierKeys() instanceof RelationEntry.EarlierKeys keys)
-        || nodes(query).stream().noneMatch(EarlierAnswers::takesRandomAnswer)) {
-      return null;
-    }
-    if (keys.format() > 3) {
-      return new EarlierViewKeys(null);
+  /**
+   * What a view is to remember of its earlier keys. It never forgets them, since a row that this
+   * refresh does not ask about may come back.
+   */
+  RelationEntry.@Nullable EarlierKeys ofView(
+      RelationEntry.Materialized view, Table table, Query query) {
+    if (!(view.earlierKeys() instanceof RelationEntry.EarlierKeys keys) || keys.format() > 3) {
+      return view.earlierKeys();
     }
     List<List<ScanSource.File>> reads = scans(query).stream().map(this::filesOf).toList();
-    FilesKnownByName files =
+    return new RelationEntry.EarlierKeys(
+        keys.format(),
         keys.knownByName() instanceof FilesKnownByName kept
             ? next(kept, reads)
-            : first(reads, table.changed().map(EarlierAnswers::micros).orElse(-1L));
-    return new EarlierViewKeys(files.paths());
+            : first(reads, table.changed().map(EarlierAnswers::micros).orElse(-1L)));
+  }
+
+  /** The same in the planner's terms. */
+  static EarlierKeys forPlanner(RelationEntry.EarlierKeys keys) {
+    return new EarlierViewKeys(
+        keys.knownByName() instanceof FilesKnownByName files ? files.paths() : null);
+  }
+
+  static boolean takesRandomAnswer(Query query) {
+    return nodes(query).stream().anyMatch(EarlierAnswers::takesRandomAnswer);
   }
 
   private static boolean takesRandomAnswer(Rel node) {

@@ -66,7 +66,9 @@ public final class Refresh implements Submitter, CarryOver {
   private final Supplier<ViewFiles.Pieces> last;
 
   private final Supplier<ViewDecisions> decisions;
-  private final Supplier<Optional<EarlierKeys>> earlierKeys;
+
+  /** Empty unless the query takes random answers, and an earlier release made the view. */
+  private final Supplier<Optional<RelationEntry.EarlierKeys>> earlierKeys;
 
   /** Null unless the refresh moves the view to this generation. */
   private final @Nullable ViewGeneration newAnswers;
@@ -134,7 +136,10 @@ public final class Refresh implements Submitter, CarryOver {
     earlierKeys =
         Suppliers.memoize(
             () ->
-                Optional.ofNullable(new EarlierAnswers(scope).ofView(view, table, bound.query())));
+                view.earlierKeys() == null || !EarlierAnswers.takesRandomAnswer(bound.query())
+                    ? Optional.empty()
+                    : Optional.ofNullable(
+                        new EarlierAnswers(scope).ofView(view, table, bound.query())));
     byRows = Suppliers.memoize(() -> RowRefresh.of(scope, table, bound.query()));
   }
 
@@ -163,7 +168,7 @@ public final class Refresh implements Submitter, CarryOver {
                 withData,
                 scope.context().asker(),
                 ViewReuse.of(bound.query(), sites, state != null),
-                sites.stream().anyMatch(CallSite::isRandom) ? null : view.earlierKeys()));
+                earlierKeys.get().orElse(view.earlierKeys())));
     scope.changeRelation(
         entry,
         latest -> {
@@ -317,7 +322,7 @@ public final class Refresh implements Submitter, CarryOver {
   }
 
   @Nullable EarlierKeys earlierKeys() {
-    return earlierKeys.get().orElse(null);
+    return earlierKeys.get().map(EarlierAnswers::forPlanner).orElse(null);
   }
 
   RelationEntry entry() {

@@ -34,7 +34,6 @@ class Format4UpgradeTest extends Format3UpgradeTest {
     "of_union, 10",
     "of_subquery, 10",
     "of_two_calls, 10",
-    "of_parquet, 0",
     "renamed, 10"
   })
   void aViewBuysRandomAnswersOnlyForItsNewRows(String view, int newRows) throws Exception {
@@ -46,13 +45,25 @@ class Format4UpgradeTest extends Format3UpgradeTest {
 
         sql.run("SET model_hedging = off; REFRESH MATERIALIZED VIEW " + view);
 
-        // The first refresh has copied the answers to today's keys, and the last looks only there.
-        sql.run(
-            "REFRESH MATERIALIZED VIEW %1$s WITH NO DATA; REFRESH MATERIALIZED VIEW %1$s"
-                .formatted(view));
-
         assertThat(sql.rows(rows)).containsAll(before).hasSize(before.size() + newRows);
         assertThat(gatewayOf(each).stats().tag(view).rowsAnswered - bought).isEqualTo(newRows);
+      }
+    }
+  }
+
+  @Test
+  void rowsThatTheFirstRefreshLacksKeepTheirAnswers() throws Exception {
+    String write =
+        "COPY (SELECT * FROM notes WHERE id <= %d ORDER BY id) TO 's3://lanternfish/drop/notes.parquet' (FORMAT parquet); REFRESH MATERIALIZED VIEW of_parquet";
+    for (TestCluster each : List.of(cluster, restored())) {
+      try (Sql sql = connect(each, "admin")) {
+        List<List<String>> before = sql.rows("TABLE of_parquet");
+        sql.run(write.formatted(5));
+        assertThat(sql.rows("TABLE of_parquet")).hasSize(5);
+        sql.run(write.formatted(20));
+
+        assertThat(sql.rows("TABLE of_parquet")).containsExactlyInAnyOrderElementsOf(before);
+        assertThat(gatewayOf(each).stats().tag("of_parquet").rowsAnswered).isZero();
       }
     }
   }
