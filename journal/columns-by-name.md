@@ -27,6 +27,9 @@
 
 The first version looked only at the sample for a first load's common names. Its test showed that a rename beyond the sample then passed, so the skim reports each record that shows a further column.
 
+An independent tester (a model) then found four ways past the rules. A Parquet file with no rows went unchecked, and made its names familiar. A renamed folder became a NULL column of the files, so a condition on it dropped rows instead of choosing files.
+And with `optional_columns`, an error's object or a wrapper around the rows loaded as one row of NULLs. We had deleted both checks for those, in the belief that rule 2 covered them, and put them back.
+
 ## Feeds of earlier releases
 
 Segments never change, and backups hold them, so feeds are folded whenever a record is read. That needs no step in the catalog.

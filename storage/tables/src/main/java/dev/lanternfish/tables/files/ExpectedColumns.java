@@ -15,17 +15,23 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Keeps a load from reading a renamed column as NULL. A CSV header, a Parquet schema or a JSON
  * object may lack a column that the statement reads, or have one that is new to the table, but not
- * both. Names are as the files write them.
+ * both. The folders of its file count among its columns. Names are as the files write them.
  */
 final class ExpectedColumns {
   static final String OPTIONAL = "optional_columns";
   static final String UNION_BY_NAME = "union_by_name";
 
+  /** The files' own columns that the statement reads, and those of them that are not optional. */
+  private final List<String> read = new ArrayList<>();
+
   private final List<String> required = new ArrayList<>();
+  private final List<String> missingFolders = new ArrayList<>();
+  private final List<String> newFolders = new ArrayList<>();
   private final Set<String> familiar = new HashSet<>();
   private final Set<String> unconfirmed = new HashSet<>();
 
@@ -33,25 +39,31 @@ final class ExpectedColumns {
   ExpectedColumns(Scan scan, ScanSource.File file) {
     var source = (ScanSource.Files) scan.source();
     TextOptions options = FileColumns.options(source);
-    if (!options.flag("only_new", false)) {
+    if (!options.flag("only_new", false) || options.flag(UNION_BY_NAME, false)) {
       return;
     }
     List<Column> written = FileNaming.written(source);
-    Set<Integer> inPath = PathColumns.values(scan, file, _ -> true).keySet();
+    Set<Integer> given = PathColumns.values(scan, file, _ -> true).keySet();
+    Set<String> folders = PathColumns.inEvery(List.of(file));
     for (int i = 0; i < written.size(); i++) {
       Column column = source.columns().get(i);
       String name = written.get(i).name();
+      boolean isFolder = source.has(Note.IN_PATH, column);
       if (!source.has(Note.NEW, column)) {
         familiar.add(name);
+      } else if (isFolder && folders.contains(name)) {
+        newFolders.add(name);
       }
       if (source.has(Note.UNCONFIRMED, column)) {
         unconfirmed.add(name);
       }
-      if (scan.columns().contains(i)
-          && !source.has(Note.IN_PATH, column)
-          && !inPath.contains(i)
-          && !isOptional(name, options)) {
-        required.add(name);
+      if (scan.columns().contains(i) && !given.contains(i)) {
+        if (!isFolder) {
+          read.add(name);
+        }
+        if (!isOptional(name, options)) {
+          (isFolder ? missingFolders : required).add(name);
+        }
       }
     }
   }
@@ -60,9 +72,20 @@ final class ExpectedColumns {
     return options.flag(UNION_BY_NAME, false) || options.lists(OPTIONAL, name);
   }
 
-  /** The columns without which a record needs a {@link #check}. */
-  List<String> required() {
-    return required;
+  /** The names that are not new. Empty if nothing is checked. */
+  Set<String> familiar() {
+    return familiar;
+  }
+
+  /** Whether a record passes whatever other columns it has. */
+  boolean isContentWith(Predicate<String> has) {
+    for (String name : required) {
+      if (!has.test(name)) {
+        return false;
+      }
+    }
+    return missingFolders.isEmpty()
+        && (!required.isEmpty() || read.isEmpty() || read.stream().anyMatch(has));
   }
 
   /**
@@ -72,11 +95,20 @@ final class ExpectedColumns {
    * @param advice another remedy, to end the error with
    */
   void check(String record, List<String> names, Predicate<String> lacks, String advice) {
-    List<String> missing = required.stream().filter(lacks).toList();
-    if (missing.isEmpty()) {
+    if (isContentWith(lacks.negate())) {
       return;
     }
-    Optional<String> added = names.stream().filter(name -> !familiar.contains(name)).findFirst();
+    List<String> missing =
+        Stream.concat(required.stream().filter(lacks), missingFolders.stream()).toList();
+    Optional<String> added =
+        Stream.concat(names.stream().filter(name -> !familiar.contains(name)), newFolders.stream())
+            .findFirst();
+    if (missing.isEmpty() && added.isPresent()) {
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "%s has none of the columns that the statement reads, and has the new column \"%s\"; to load it as NULLs, give union_by_name => true%s"
+              .formatted(record, added.get(), advice));
+    }
     if (added.isEmpty()) {
       missing = missing.stream().filter(unconfirmed::contains).toList();
       if (missing.isEmpty()) {

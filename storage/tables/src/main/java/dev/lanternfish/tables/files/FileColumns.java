@@ -129,6 +129,9 @@ public final class FileColumns {
     }
     requireArrayNamed();
     PathColumns.ofFolders(path, files, options).forEach(this::addFolder);
+    if (common != null) {
+      common.addAll(PathColumns.inEvery(files));
+    }
     if (PathColumns.filename(options, types.keySet()).orElse(null) instanceof Column filename) {
       addDeclared(filename, true, _ -> filename.type());
       notes.put(filename.name(), Note.IN_PATH);
@@ -200,7 +203,10 @@ public final class FileColumns {
     others.addAll(options.names(ExpectedColumns.OPTIONAL));
     others.removeAll(types.keySet());
     for (String written : others) {
-      if (format == ScanSource.Format.PARQUET) {
+      if (known.get(written).inPath()) {
+        // A condition on it must still choose files, and not drop their rows.
+        addFolder(written, Set.of());
+      } else if (format == ScanSource.Format.PARQUET) {
         addDeclared(new Column(written, SqlType.TEXT), false, before -> before);
       } else {
         addGuessed(written, new TypeGuess());

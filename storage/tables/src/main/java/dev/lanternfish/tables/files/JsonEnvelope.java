@@ -1,15 +1,23 @@
 package dev.lanternfish.tables.files;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonPointer;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
+import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.type.Column;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.TextOptions;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -80,6 +88,50 @@ final class JsonEnvelope {
     if (outermost != null && outermost.getParent().inObject() && outermost.getCurrentIndex() > 0) {
       throw new Found(outermost.getParent().pathAsPointer().toString());
     }
+  }
+
+  /**
+   * Fails if a new key of a file's first row holds objects that are far more like the rows of
+   * earlier loads than the row itself is.
+   */
+  static void refuseAround(Set<String> known, List<Column> columns, Line row) {
+    int[] filled =
+        IntStream.range(0, columns.size()).filter(i -> row.fields().get(i) != null).toArray();
+    long own = IntStream.of(filled).filter(i -> known.contains(columns.get(i).name())).count();
+    for (int i : filled) {
+      Column column = columns.get(i);
+      if (!known.contains(column.name())
+          && column.type().equals(SqlType.JSONB)
+          && mostKnownKeys(requireNonNull(row.fields().get(i)), known) >= Math.max(1, 2 * own)) {
+        throw Line.malformed(
+            row.number(),
+            "the objects under \"%s\" look like the rows that were loaded before; if they are the rows, give the option records, and if not, union_by_name => true"
+                .formatted(column.name()));
+      }
+    }
+  }
+
+  /** The most that the first object of any outermost array has. */
+  private static int mostKnownKeys(String json, Set<String> known) {
+    int most = 0;
+    try (JsonParser value = Json.MAPPER.createParser(json)) {
+      for (JsonToken token; (token = value.nextToken()) != null; ) {
+        JsonStreamContext around = value.getParsingContext().getParent();
+        if (token == JsonToken.START_OBJECT && around.inArray() && around.getCurrentIndex() == 0) {
+          int keys = 0;
+          for (String key; (key = value.nextFieldName()) != null; value.skipChildren()) {
+            keys += known.contains(Line.name(key)) ? 1 : 0;
+            value.nextToken();
+          }
+          most = Math.max(most, keys);
+        } else if (token.isStructStart() && around.inArray()) {
+          value.skipChildren();
+        }
+      }
+    } catch (IOException e) {
+      throw TextOptions.unreadable(e);
+    }
+    return most;
   }
 
   /**

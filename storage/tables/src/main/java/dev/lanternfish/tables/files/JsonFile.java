@@ -74,6 +74,7 @@ final class JsonFile implements TextFile {
   private final @Nullable String nullText;
   private final @Nullable JsonEnvelope envelope;
   private boolean mayBeEnvelope;
+  private boolean atTop = true;
   private long line;
   private long rowCharacters;
   private @Nullable LargeStep rowStep;
@@ -169,7 +170,9 @@ final class JsonFile implements TextFile {
 
   @Override
   public TextFile continued(InputStream records) {
-    return new JsonFile(records, options);
+    var rest = new JsonFile(records, options);
+    rest.atTop = false;
+    return rest;
   }
 
   @Override
@@ -184,7 +187,6 @@ final class JsonFile implements TextFile {
     private final ExpectedColumns expected;
     private final Map<String, Integer> positions = new HashMap<>();
     private final Map<String, Integer> asWritten = new HashMap<>();
-    private final int[] required;
 
     /** A scan that reads all columns may be meant to read any other too. */
     private final boolean wantsAll;
@@ -193,7 +195,6 @@ final class JsonFile implements TextFile {
       columns = wanted.columns();
       expected = wanted.expected();
       columns.forEach(column -> positions.put(column.name(), positions.size()));
-      required = expected.required().stream().mapToInt(this::positionOf).toArray();
       wantsAll = IntStream.range(0, columns.size()).allMatch(wanted.read()::contains);
     }
 
@@ -232,13 +233,15 @@ final class JsonFile implements TextFile {
         fields[position] =
             parser.nextToken() == JsonToken.VALUE_NULL ? null : field(columns.get(position));
       }
-      for (int position : required) {
-        if (!seen[position]) {
-          checkKeys(seen, unsampled);
-          break;
-        }
+      if (!expected.isContentWith(name -> seen[positionOf(name)])) {
+        checkKeys(seen, unsampled);
       }
-      return new Line(line, Arrays.asList(fields), i -> i < seen.length && seen[i]);
+      var row = new Line(line, Arrays.asList(fields), i -> i < seen.length && seen[i]);
+      if (atTop && envelope == null && !expected.familiar().isEmpty()) {
+        JsonEnvelope.refuseAround(expected.familiar(), columns, row);
+      }
+      atTop = false;
+      return row;
     }
 
     private void checkKeys(boolean[] seen, @Nullable String unsampled) {

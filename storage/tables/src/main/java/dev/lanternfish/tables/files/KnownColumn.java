@@ -8,12 +8,18 @@ import dev.lanternfish.core.type.SqlType;
  * @param written its name in the files, which may be too long for SQL
  * @param guessed its type in CSV, JSON and folders' names
  * @param declared its type in Parquet. It is kept apart, since a guess says nothing about a schema.
+ * @param inPath whether folders' names gave it last
  * @param inherited whether only releases before 0.6.0 have seen it, which let some renames through
  */
 public record KnownColumn(
-    String name, String written, SqlType guessed, SqlType declared, boolean inherited) {
+    String name,
+    String written,
+    SqlType guessed,
+    SqlType declared,
+    boolean inPath,
+    boolean inherited) {
   /** A column that no load has seen. */
   public static KnownColumn named(String name) {
-    return new KnownColumn(name, name, SqlType.UNKNOWN, SqlType.UNKNOWN, false);
+    return new KnownColumn(name, name, SqlType.UNKNOWN, SqlType.UNKNOWN, false, false);
   }
 }

@@ -58,6 +58,7 @@ public record KnownColumns(
               longNames.getOrDefault(name, name),
               isDeclared ? get(name).guessed() : type,
               isDeclared ? type : get(name).declared(),
+              source.has(Note.IN_PATH, column),
               false);
       if (!now.equals(byName.get(name))) {
         changed.add(now);

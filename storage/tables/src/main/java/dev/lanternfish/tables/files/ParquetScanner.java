@@ -192,13 +192,13 @@ public final class ParquetScanner implements Scanner {
 
   /** It comes before pruning, which skips a file that lacks a column of the filter. */
   private static void checkSchema(Scan scan, ScanSource.File file, Footer footer) {
-    var expected = new ExpectedColumns(scan, file);
-    if (!expected.required().isEmpty() && !footer.rowGroups().isEmpty()) {
-      expected.check(
-          '"' + file.uri() + '"',
-          Lists.transform(footer.sqlColumns(), Column::name),
-          name -> footer.byName(name) == null,
-          "");
+    if (!FileColumns.options((ScanSource.Files) scan.source()).flag("only_new", false)) {
+      return;
+    }
+    List<String> names = Lists.transform(footer.sqlColumns(), Column::name);
+    if (!names.isEmpty()) {
+      new ExpectedColumns(scan, file)
+          .check('"' + file.uri() + '"', names, name -> footer.byName(name) == null, "");
     }
   }
 

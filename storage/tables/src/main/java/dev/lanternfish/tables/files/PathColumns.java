@@ -75,6 +75,13 @@ final class PathColumns {
     return columns;
   }
 
+  /** The names of the folders that all these files lie in. */
+  static Set<String> inEvery(List<ScanSource.File> files) {
+    Set<String> names = new HashSet<>(folders(files.getFirst().uri()).keySet());
+    files.forEach(file -> names.retainAll(folders(file.uri()).keySet()));
+    return names;
+  }
+
   /**
    * As for fields, except that {@code month=06} is a number, where {@code state=06} is a code, and
    * that names such as 1.1 and 1.10 must remain two values.

@@ -76,6 +76,7 @@ public record FormerFeed(
         longNames.getOrDefault(column.name(), known.written()),
         mayBeGuessed ? TypeGuess.wider(known.guessed(), type) : known.guessed(),
         isDeclared ? type : known.declared(),
+        false,
         true);
   }
 

@@ -39,7 +39,7 @@ public final class TypeGuess {
           "(?!\\d+[eE]\\d)(?:-|\\+(?=\\d*\\.))?(?:0|[1-9]\\d*|(?=\\.\\d))(\\.\\d+)?([eE][-+]?\\d{1,3})?");
 
   private static final Pattern SHORTENED =
-      Pattern.compile("-?[1-9][.,]?(?<fraction>(?<=[.,])\\d+|)E\\+(?<exponent>1[1-9]|[2-9]\\d)");
+      Pattern.compile("-?[1-9][.,]?(?<fraction>(?<=[.,])\\d+|)E\\+0?(?<exponent>1[1-9]|[2-9]\\d)");
 
   /** How other programs write a missing value. It is no evidence that a column is text. */
   private static final Pattern MISSING = Pattern.compile("(?i)null|\\\\N|#?n/?a|nan|none|-");
@@ -87,6 +87,7 @@ public final class TypeGuess {
   private static final Pattern ZONE =
       Pattern.compile(".*:\\d\\d(?:\\.\\d+)? *(?:[-+]\\d.*|(?![AaPp][Mm]$)[A-Za-z].*)");
   private static final int BIGINT_DIGITS = 18;
+  private static final int MAX_SHORTENED_LENGTH = 48;
   private static final int MAX_DATE_LENGTH = 48;
   private static final List<List<SqlType>> WIDENINGS =
       List.of(
@@ -195,10 +196,10 @@ public final class TypeGuess {
    * for 360001234567, with its last digits left out.
    */
   public static boolean isShortened(String field) {
-    if (!field.startsWith("E+", field.length() - "E+11".length())) {
+    if (field.length() > MAX_SHORTENED_LENGTH || !field.contains("E+")) {
       return false;
     }
-    Matcher number = SHORTENED.matcher(field);
+    Matcher number = SHORTENED.matcher(field.strip());
     return number.matches()
         && Integer.parseInt(number.group("exponent")) > number.group("fraction").length();
   }

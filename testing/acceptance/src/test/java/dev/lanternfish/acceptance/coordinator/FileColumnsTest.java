@@ -303,6 +303,63 @@ class FileColumnsTest {
   }
 
   @Test
+  void aParquetFileWithoutRowsDoesNotMakeItsNamesFamiliar() throws Exception {
+    String load = over("INSERT INTO t SELECT id, body FROM @", "parquet", ONLY_NEW);
+    sql.run("COPY (SELECT 1 AS id, 'a' AS body) TO '%s/1.parquet'".formatted(drop));
+    sql.run(load);
+    sql.run("COPY (SELECT 2 AS id, 'b' AS text WHERE false) TO '%s/2.parquet'".formatted(drop));
+    assertFails(sql, load, "22P04");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "csv, true",
+    "csv, false",
+    "json, true",
+    "json, false",
+    "parquet, true",
+    "parquet, false"
+  })
+  void aRenamedFolderNeitherLoadsAsNullNorLosesItsRows(String format, boolean inFirstLoad)
+      throws Exception {
+    String load = over("INSERT INTO t SELECT id, shop FROM @", format, ONLY_NEW);
+    write(format, Files.createDirectory(drop.resolve("shop=a")), Map.of(1, List.of("id")));
+    if (!inFirstLoad) {
+      sql.run(load);
+    }
+    write(format, Files.createDirectory(drop.resolve("store=b")), Map.of(2, List.of("id")));
+    assertFails(sql, load, "22P04").hasMessageContainingAll("\"shop\"", "\"store\"");
+    sql.run(load + " WHERE shop <> 'x'");
+    sql.run(load + " WHERE shop <> 'x'");
+    sql.run(over("INSERT INTO t SELECT id, store FROM @", format, ONLY_NEW));
+    assertThat(stored("subject")).isEqualTo("a b");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          id       | {'id': 99, 'tickets': [{'id': 2, 'body': 'b'}]} | option records
+          id, body | {'id': 99, 'tickets': [{'id': 2, 'body': 'b'}]} | option records
+          id, body | {'error': 429}                                  | none of the columns
+          """)
+  void optionalColumnsLetInNoFileOfAnotherKind(String values, String later, String advice)
+      throws Exception {
+    String load =
+        over(
+            "INSERT INTO t SELECT " + values + " FROM @",
+            "json",
+            ONLY_NEW + ", optional_columns => 'id, body'");
+    arrive("1", "[{'id': 1, 'body': 'a'}]");
+    sql.run(load);
+    arrive("2", later);
+    assertFails(sql, load, "22P04").hasMessageContaining(advice);
+    sql.run(load.replace("optional_columns", "union_by_name => true, optional_columns"));
+  }
+
+  @Test
   void aFileThatWaitsDoesNotMakeItsNamesFamiliar() throws Exception {
     String load = over("INSERT INTO t SELECT id, body FROM @ WHERE day < ", "json", ONLY_NEW);
     arrive("day=1/a", "{'id': 1, 'body': 'a'}");
@@ -412,7 +469,15 @@ class FileColumnsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"3.60001E+11", "3,60001E+11", "4E+11", "-1.23456789012346E+17"})
+  @ValueSource(
+      strings = {
+        "3.60001E+11",
+        "3,60001E+11",
+        "4E+11",
+        " 3.60001E+11 ",
+        "3.60001E+011",
+        "-1.23456789012346E+17"
+      })
   void aNumberThatASpreadsheetShortenedIsRefused(String number) throws Exception {
     arrive("1", "ticket;n~360001234567;1~" + number + ";2");
     assertFails(sql, over("SELECT ticket FROM @", "csv", ""), "22003")
