@@ -22,7 +22,7 @@ public @interface KnownBug {
    * A regular expression for a part of the failure's class and message, in which each run of white
    * space is one space. Any other failure fails the test.
    */
-  String failure() default "";
+  String failure();
 
   /** Whether timing can hide the bug. Then a success proves nothing, and is a skip too. */
   boolean intermittent() default false;

@@ -113,7 +113,7 @@ class OutsideCommitSimulationTest {
   }
 
   @Test
-  @KnownBug("Z3122")
+  @KnownBug(value = "Z3122", failure = "expected: 1 but was: 2")
   void aLateCreationDoesNotBringBackADroppedTable() {
     Night night = new Night(-20).only("delay");
     night.submit();

@@ -1,0 +1,69 @@
+# Halving CI
+
+`.ci/run` took 32 to 34 minutes on 32 cores, and every change waited for it. It now takes **13 minutes 30 seconds**, in one run on an otherwise idle machine.
+No test was dropped, and no test's limits, workload or seed changed.
+
+## The problem
+
+Maven starts a module's tests only after those of the modules that it builds on. So the acceptance tests waited for all the others, and then ran seven classes at a time.
+The release check came last, alone. The first module that failed hid the results of those above it.
+
+A first run gave each acceptance class a JVM of its own, and sampled the CPU time of its processes. Even the shortest class with a cluster took 41 s of CPU.
+Starting one coordinator and two workers took 30 s of CPU before the first statement. So there were two costs: idle cores, and JVMs that load and compile the same classes again.
+
+## One queue
+
+`testing/runner` runs every test class, the linters and the release check from one queue, the longest first, 18 at a time. Maven only builds, once and without the linters, in about 45 s.
+The linters compile in another folder beside the tests.
+
+| In the run of 13.5 minutes | Parts | Sum of their times | CPU time |
+|---|---|---|---|
+| Acceptance classes | 156 | 10,356 s | 15,892 s |
+| Other test classes | 319 | 2,908 s | 4,287 s |
+| Spotless, Error Prone and NullAway | 1 | 236 s | 387 s |
+| The release check | 1 | 185 s | 307 s |
+| Making the class archive | 1 | 50 s | 57 s |
+
+The queue was not timed without the changes below. The cores were about 80% busy over the whole run, and the longest class, `ManualTest`, took 471 s. So more classes at a time would gain little, and the next gain must come from less CPU time.
+
+These options were not built:
+
+- **Two runs of Maven side by side,** one for the acceptance tests. The other modules would still wait for each other, and neither run could use the cores that the other leaves idle.
+- **Compiling once with the linters.** They take about three minutes on two cores, since the modules form a chain. Every test would wait for that.
+
+The runner must not lose a test. For the 293 classes that both had run, it and Surefire counted the same 4,858 tests and the same skips. `ScheduleReportTest` checks that a failed set-up,
+a failed clean-up, a JVM that exits early and a failed check each fail the run. Surefire stays configured for IDEs and plain Maven.
+
+Each part runs in a session of its own. Where Linux groups processes by session, a class with many busy threads then cannot starve one that has a deadline. That is a precaution, and was not measured.
+
+## Cheaper JVMs
+
+These are seconds of CPU, from single runs on a busy machine.
+
+| | Starting three nodes | `OnlyNewTest` |
+|---|---|---|
+| Before | 30 | 77 |
+| Only the quick compiler (`-XX:TieredStopAtLevel=1`) | 20 | 47 |
+| Only an archive of loaded classes (CDS) | 20 | 64 |
+| **Both** | 12 | 42 |
+| Both, and compiling after 5 times as many calls | 11 | 43 |
+| Both, and compiling after 20 times as many calls | | 49 |
+| Both, after 5 times as many calls, and with less inlining | | 44 |
+
+On 64 acceptance classes, the two changes together cut the CPU time from 8,489 s to 5,059 s. The archive is made at the start of each full run, from the classes that one short session loads.
+The first 17 parts do not wait for it.
+
+**Wrong guesses.** The quick compiler's own thread was then the largest cost, at 21%, so compiling less looked promising. The last three rows show that it gained nothing.
+And the quick compiler is not always cheaper. `RecallJoinTest` took 626 s with it and 265 s with both compilers, probably because only the optimizing one turns the Vector API into vector instructions.
+`OutsideInputsTest` took 965 s and 669 s. `RandomCallsTest` took about the same either way. `testing/runner/full-compiler.txt` keeps both compilers for such classes, and for those that test speed, memory or faults under load.
+
+## Clusters are not shared
+
+The design review proposed one cluster for many classes. With both changes above, starting a cluster costs about 12 s of CPU. Sharing it among a hundred classes would save
+some 1,200 s of 21,000, or under a minute, and somewhat more by keeping nodes warm. But those classes define the same gateways, models and users, and change system settings. Each would need an edit, and one
+class's leftovers could fail another. It was not tried.
+
+## `@KnownBug` names its failure
+
+Any exception used to satisfy the mark, so a test whose set-up had rotted still passed for its bug's. The mark now requires a regular expression that the failure must match. Each was written from a failure that was seen,
+with one exception. The four short-deadline tests of [Z2021](bugs/Z2021-slow-worker-spoils-a-deadline.md) did not fail in those runs, and lateness can break any of their assertions, so they accept any failed assertion.
