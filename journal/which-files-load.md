@@ -39,6 +39,8 @@ With the refusal of joins taken out of both the engine and the generator, that s
 - **`'today'` is the clock.** The binder folds it to a constant, which would pass for an immutable test. In a load it now stays a cast.
 - **A duplicate's key can depend on a table.** After a `LEFT JOIN`, `DISTINCT ON (c.id)` collapses all orders whose customers are late. Such a key needs the option.
 - **A stale `now()` need not drop a row to do harm.** `min(v) FILTER (WHERE since <= now())` or a `LEFT JOIN` on `valid_from <= now()` stores NULL for a file that came after `BEGIN`. 0.5.0 caught most of these by the file's time. They must now come first in their transaction, with or without the option.
+- **`NOT IN` is no `NOT EXISTS`.** We first allowed it against the target. An independent tester (a model) showed that one NULL key there drops every later row. The same tester lost a folder's rows through an aggregate's `FILTER`,
+  which now counts as a condition if no other aggregate takes the row.
 - **A feed that begins to wrap its rows** would fail for ever on its older files once `records` is added. `on_change => 'skip'` passes over files that were read whole, but never over one of which another array was read.
 
 ## Cost

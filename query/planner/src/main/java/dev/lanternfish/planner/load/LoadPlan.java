@@ -61,7 +61,7 @@ public final class LoadPlan {
     Dependence dropping = drops.dropping();
     if (dropping.isOnAny(On.TABLE, On.TARGET)) {
       return Optional.of(
-          "needing a match in a table (a LEFT JOIN keeps the row, as does WHEN NOT MATCHED THEN INSERT)");
+          "a look-up in a table (a LEFT JOIN keeps the row, as does WHEN NOT MATCHED THEN INSERT, and NOT EXISTS may skip the rows that the target has)");
     }
     if (dropping.isOnAny(On.NOW, On.LIVE_CLOCK)) {
       return Optional.of("a test against the clock (one of a folder lets the file wait)");

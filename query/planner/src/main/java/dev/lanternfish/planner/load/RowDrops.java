@@ -227,14 +227,16 @@ final class RowDrops {
         : Optional.empty();
   }
 
-  /** Empty unless a test is NOT EXISTS or NOT IN against the target. */
+  /**
+   * Empty unless a test is NOT EXISTS against the target. NOT IN does not count, since one NULL in
+   * the target makes it drop every row.
+   */
   private Optional<Dependence> keysOfAbsence(Term test) {
     return Logic.is(test, Expr.Form.NOT)
             && test.arguments().getFirst() instanceof Term.Subquery match
             && match.kind() == Term.Subquery.Kind.ANY
-        ? dependences
-            .defineMatches(match.query())
-            .map(rows -> rows.and(of(match.value())).without(On.TARGET))
+            && match.value().equals(Logic.TRUE)
+        ? dependences.defineMatches(match.query()).map(rows -> rows.without(On.TARGET))
         : Optional.empty();
   }
 
@@ -304,6 +306,22 @@ final class RowDrops {
           call.variable(),
           overRows(aggregate.keyValues(), call.arguments(), call.filter(), call.orderBy()));
     }
+    // A row is dropped if each aggregate's FILTER can leave it out.
+    List<List<Term>> filters = aggregate.calls().stream().map(RowDrops::testsOf).toList();
+    if (filters.stream().noneMatch(List::isEmpty)) {
+      filters.stream().flatMap(List::stream).map(this::failing).forEach(this::drops);
+    }
+  }
+
+  /** IS NOT NULL does not count, since aggregates pass over missing values anyway. */
+  private static List<Term> testsOf(Rel.AggregateValue call) {
+    return Stream.ofNullable(call.filter())
+        .flatMap(filter -> Logic.conjuncts(filter).stream())
+        .filter(
+            test ->
+                !(Logic.is(test, Expr.Form.NOT)
+                    && Logic.is(test.arguments().getFirst(), Expr.Form.IS_NULL)))
+        .toList();
   }
 
   private void defineWindow(Rel.Window window) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.StringJoiner;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -103,8 +104,23 @@ class ComposedLoadsTest {
 
   @AutoClose private static final TestCluster cluster = TestCluster.start(1, 2).withModels(1_000);
   @AutoClose private final Sql sql = cluster.connect();
+  private final Path drop = Files.createTempDirectory(cluster.dir(), "drop");
+  private final String call =
+      "read_csv(%s, only_new => true, may_drop_rows => true)".formatted(Sql.literal(drop));
+  private final List<List<String>> rows = new ArrayList<>();
 
-  ComposedLoadsTest() throws Exception {}
+  ComposedLoadsTest() throws Exception {
+    sql.run(
+        "DROP TABLE IF EXISTS t; CREATE TABLE t (id int); CREATE TABLE IF NOT EXISTS ids AS SELECT generate_series(1, 50) AS k, 0 AS zero");
+    for (int day = 1; day <= DAYS; day++) {
+      Path folder = Files.createDirectory(drop.resolve("day=" + day));
+      Files.writeString(folder.resolve("a.csv"), "id,v\n%d1,x\n%<d2,x".formatted(day));
+      Files.writeString(folder.resolve("b.csv"), "id,v\n%d3,x".formatted(day));
+      for (int row = 1; row <= 3; row++) {
+        rows.add(List.of(String.valueOf(10 * day + row)));
+      }
+    }
+  }
 
   /** Each gate alone, and then among others. */
   static IntStream seeds() {
@@ -114,33 +130,38 @@ class ComposedLoadsTest {
   @ParameterizedTest
   @MethodSource("seeds")
   void repeatedLoadsHoldEachRowOnce(int seed) throws Exception {
-    sql.run(
-        "DROP TABLE IF EXISTS t; CREATE TABLE t (id int); CREATE TABLE IF NOT EXISTS ids AS SELECT generate_series(1, 50) AS k, 0 AS zero");
-    Path drop = Files.createTempDirectory(cluster.dir(), "drop");
-    List<List<String>> rows = new ArrayList<>();
-    for (int day = 1; day <= DAYS; day++) {
-      Path folder = Files.createDirectory(drop.resolve("day=" + day));
-      Files.writeString(folder.resolve("a.csv"), "id,v\n%d1,x\n%<d2,x".formatted(day));
-      Files.writeString(folder.resolve("b.csv"), "id,v\n%d3,x".formatted(day));
-      for (int row = 1; row <= 3; row++) {
-        rows.add(List.of(String.valueOf(10 * day + row)));
-      }
-    }
-    String call =
-        "read_csv(%s, only_new => true, may_drop_rows => true)".formatted(Sql.literal(drop));
     String statement = statement(seed, call);
-    for (int limit : List.of(1, 2, 3, 9, 9, 9, 9)) {
-      try {
-        sql.run(statement.replace("?", String.valueOf(limit)));
-      } catch (SQLException refusal) {
-        assertThat(refusal.getSQLState()).as(statement + refusal).isEqualTo("0A000");
-        assertThat(limit).as(statement).isOne();
-        sql.run("INSERT INTO t SELECT id FROM " + call);
-        break;
-      }
-      if (limit == 1) {
-        assertThat(sql.number("SELECT count(*) FROM t")).as(statement).isLessThan(rows.size());
-      }
+    try {
+      sql.run(statement.replace("?", "1"));
+    } catch (SQLException refusal) {
+      assertThat(refusal.getSQLState()).as(statement + refusal).isEqualTo("0A000");
+      assertThat(sql.rows("TABLE t")).as(statement).isEmpty();
+      sql.run("INSERT INTO t SELECT id FROM " + call);
+      assertThat(sql.rows("TABLE t ORDER BY id")).as(statement).isEqualTo(rows);
+      return;
+    }
+    assertRepeatsLoadTheRest(statement);
+  }
+
+  /** Those that read their input once, and drop no row by its folder. */
+  static Stream<String> allowedOperators() {
+    return OTHERS.stream().filter(form -> !form.matches(".*(@.*@|unnest).*"));
+  }
+
+  @ParameterizedTest
+  @MethodSource("allowedOperators")
+  void aGateAtTheCallIsNotRefused(String form) throws Exception {
+    String gated = "(" + GATES.getFirst().replace("@", call) + ")";
+    String write = WRITES.get(OTHERS.indexOf(form) % WRITES.size());
+    String statement = write.replace("@", "(" + form.replace("@", gated) + ")");
+    sql.run(statement.replace("?", "1"));
+    assertRepeatsLoadTheRest(statement);
+  }
+
+  private void assertRepeatsLoadTheRest(String statement) throws SQLException {
+    assertThat(sql.number("SELECT count(*) FROM t")).as(statement).isLessThan(rows.size());
+    for (int limit : List.of(2, 3, 9, 9, 9, 9)) {
+      sql.run(statement.replace("?", String.valueOf(limit)));
     }
     assertThat(sql.rows("TABLE t ORDER BY id")).as(statement).isEqualTo(rows);
   }

@@ -132,6 +132,7 @@ class FilteredLoadsTest {
         "days d, LATERAL (SELECT * FROM ~ n WHERE n.day = d.day) l",
         "days d, LATERAL (WITH w AS (SELECT d.day) SELECT * FROM ~ WHERE day IN (TABLE w)) l",
         "~ GROUP BY id, day HAVING day < 3",
+        "(SELECT count(*) FILTER (WHERE day < 3) AS id FROM ~) n",
         "(SELECT *, rank() OVER (ORDER BY day DESC) r FROM ~) n WHERE r = 1",
         "(SELECT *, row_number() OVER (ORDER BY day DESC) r FROM ~) n WHERE r = 1",
         "(SELECT *, dense_rank() OVER (PARTITION BY id / 9 ORDER BY day) r FROM ~) n WHERE r = 1",
@@ -175,6 +176,7 @@ class FilteredLoadsTest {
           (SELECT *, min(id) OVER () m FROM @) n WHERE id = m                   ; other new rows
           (SELECT *, row_number() OVER (ORDER BY id) r FROM @) n WHERE r = 1    ; other new rows
           @ GROUP BY id HAVING sum(id) < 2                                      ; other new rows
+          (SELECT count(*) FILTER (WHERE id IN (SELECT day FROM days WHERE ready)) AS id FROM @) n ; a table
           @ WHERE id + random() < 2                                             ; chance
           """)
   void aRowThatALaterRunMightKeepIsDroppedOnlyIfThatIsDeclared(String from, String cause)
@@ -184,6 +186,29 @@ class FilteredLoadsTest {
         .hasMessageContainingAll(cause, "may_drop_rows => true");
     assertThat(run(INSERT + from.replace("@", "~"))).containsExactly(1);
     assertThat(load("")).containsExactly(1);
+  }
+
+  @Test
+  void aNullInTheTargetDropsNoNewRow() throws Exception {
+    arriveDays(1, 1);
+    sql.run("INSERT INTO t VALUES (NULL)");
+    assertFails(sql, spelled(INSERT + "@ WHERE id NOT IN (TABLE t)"), "0A000")
+        .hasMessageContaining("NOT EXISTS");
+    sql.run(spelled(INSERT + "@ n WHERE NOT EXISTS (SELECT FROM t WHERE t.id = n.id)"));
+    assertThat(sql.number("SELECT count(id) FROM t")).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "count(*) + count(*) FILTER (WHERE day > 9)",
+        "count(*) FILTER (WHERE id > 0)",
+        "3 + 0 * length(ai_agg(filename, 'Sum these up.'))"
+      })
+  void anAggregateThatTakesEveryRowOrJudgesItsValuesIsAllowed(String count) throws Exception {
+    arriveDays(1, 3);
+    run("INSERT INTO t SELECT " + count + " FROM @");
+    assertThat(load("")).containsExactly(3);
   }
 
   @Test
@@ -225,7 +250,7 @@ class FilteredLoadsTest {
         "MERGE INTO t USING @ n ON t.id = n.id WHEN MATCHED AND shop > t.id THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (n.id)",
         "MERGE INTO t USING ~ n ON t.id = shop + 1 WHEN MATCHED THEN DELETE",
         "INSERT INTO t SELECT id FROM @ n WHERE NOT EXISTS (SELECT FROM t WHERE t.id IS NOT DISTINCT FROM shop AND t.id = n.id)",
-        "INSERT INTO t SELECT id FROM @ WHERE id NOT IN (SELECT DISTINCT id FROM t)",
+        "INSERT INTO t SELECT id FROM @ EXCEPT SELECT DISTINCT id FROM t",
         "INSERT INTO t SELECT n.id FROM @ n LEFT JOIN t USING (id) WHERE t.id IS NULL",
         "INSERT INTO t SELECT id FROM @ EXCEPT TABLE t"
       })

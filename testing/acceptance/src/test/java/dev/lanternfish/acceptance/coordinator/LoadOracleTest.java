@@ -67,10 +67,11 @@ class LoadOracleTest {
                   "k <> 2 OR v IS NULL",
                   "length(ai_summarize('row ' || id)) % 3 > 0",
                   "NOT EXISTS (SELECT FROM t WHERE t.k = f.k AND t.day = f.day)",
-                  "f.k NOT IN (SELECT k FROM t WHERE v = 3)"),
+                  "NOT EXISTS (SELECT FROM t WHERE t.k = f.k AND t.v = 3)"),
               Form.all(
                   Needs.THE_OPTION,
                   "k IN (SELECT k FROM customers)",
+                  "f.k NOT IN (SELECT k FROM t WHERE v = 3)",
                   "due < clock_timestamp()",
                   "v = 0 OR EXISTS (SELECT FROM t WHERE t.k = f.k)",
                   "NOT EXISTS (SELECT FROM t WHERE t.k = f.k AND t.k NOT IN (TABLE customers))",
