@@ -91,7 +91,7 @@ class ComposedLoadsTest {
           "SELECT a.* FROM @ a, (SELECT count(*) n, max(id) m FROM @ c) b",
           "SELECT a.* FROM @ a LEFT JOIN @ b ON b.id = a.id + 10",
           "SELECT * FROM @ a WHERE id % 2 = 0 UNION ALL SELECT * FROM @ b WHERE id % 2 = 1",
-          "SELECT * FROM @ a EXCEPT ALL SELECT 0, 'x', 0",
+          "SELECT id, v, day FROM @ a EXCEPT ALL SELECT 0, 'x', 0",
           "SELECT a.* FROM @ a WHERE ai_summarize(v) IS NOT NULL");
 
   private static final List<String> WRITES =

@@ -10,6 +10,7 @@ import com.google.common.io.MoreFiles;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -131,17 +132,30 @@ class SelectiveWorkTest {
     String totals = "SELECT count(*), sum(n) FROM marked";
     assertThat(sql.rows(totals)).containsExactly(List.of("59997", "3"));
     String erased = sql.rows("SELECT md5('25001')").getFirst().getFirst();
-    String stored =
-        "SELECT count(*) FROM read_parquet(%s) WHERE pad LIKE '%s%%'"
-            .formatted(Sql.literal(folder.resolve("data/*.parquet")), erased);
+    assertThat(storedRowsWith(erased, folder)).isPositive();
     await()
         .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () -> {
               sql.run("VACUUM marked RETAIN '0 hours'");
-              assertThat(sql.number(stored)).isZero();
+              assertThat(storedRowsWith(erased, folder)).isZero();
             });
     assertThat(sql.rows(totals)).containsExactly(List.of("59997", "3"));
+  }
+
+  /** It names each file, since a pattern over a table's data is refused. */
+  private long storedRowsWith(String pad, Path table) throws Exception {
+    long rows = 0;
+    try (var files = Files.newDirectoryStream(table.resolve("data"), "[!._]*.parquet")) {
+      for (Path file : files) {
+        rows +=
+            (long)
+                sql.number(
+                    "SELECT count(*) FROM read_parquet(%s, optional_columns => 'pad') WHERE pad LIKE '%s%%'"
+                        .formatted(Sql.literal(file), pad));
+      }
+    }
+    return rows;
   }
 
   /** Small changes mark rows and large ones rewrite files, and many statements do both. */
