@@ -214,6 +214,19 @@ public sealed interface RequiredPrivilege {
     }
   }
 
+  /** To go on using a role's stored answers. Being an administrator does not meet it. */
+  record SharesAnswers(String role) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      if (!user.roles().contains(role)) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "permission denied: %s has left role %s, whose stored answers this was using. Run it again, or RESUME a job, to go on without them"
+                .formatted(user.name(), role));
+      }
+    }
+  }
+
   /** A text whose answer has been erased would be asked about again, and could get another. */
   record AnswersKept(String model, long firstGeneration, long generation)
       implements RequiredPrivilege {

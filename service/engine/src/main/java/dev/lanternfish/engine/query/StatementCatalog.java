@@ -471,7 +471,7 @@ public final class StatementCatalog implements BinderCatalog {
     entry
         .sharingRole()
         .filter(scope.caller().principal().roles()::contains)
-        .map(role -> new RequiredPrivilege.Membership(role, "use the stored answers of " + role))
+        .map(RequiredPrivilege.SharesAnswers::new)
         .ifPresent(scope::requireWhileRunning);
     Model model = entry.resolve(definitions);
 

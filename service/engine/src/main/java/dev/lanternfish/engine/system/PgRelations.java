@@ -117,7 +117,7 @@ final class PgRelations {
         .column(
             "reltuples",
             SqlType.REAL,
-            relation -> (double) (float) relation.stored(Table::rows).orElse(-1L))
+            relation -> (double) (float) relation.size(Table::rows).orElse(-1L))
         .column("relacl", TEXTS, relation -> acl(relation.access(), Access.ON_RELATIONS))
         .constant(SqlType.OID, 0, "reltype reloftype relfilenode reltablespace reltoastrelid")
         .constant(SqlType.INTEGER, 0, "relpages relallvisible")

@@ -172,6 +172,13 @@ record RelationInfo(StatementScope scope, QualifiedName name, @Nullable Relation
         .flatMap(relation -> scope.transaction().describe(relation, property));
   }
 
+  /** Only for a user who may read the table. To a view's reader it would count the hidden rows. */
+  <T> Optional<T> size(Function<Table, T> measure) {
+    return scope.principal().may(AccessStatement.Privilege.SELECT, access())
+        ? stored(measure)
+        : Optional.empty();
+  }
+
   boolean isStored() {
     return entry != null && entry.body() instanceof RelationEntry.Stored;
   }

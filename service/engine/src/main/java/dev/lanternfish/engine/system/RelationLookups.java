@@ -44,11 +44,15 @@ final class RelationLookups {
             .oid("oid", named -> named.relation().oid())
             .text("name", named -> named.spellings().getFirst())
             .bool("visible", Named::visible)
-            .bigint("rows", named -> named.relation().stored(Table::rows).orElse(null))
-            .bigint("bytes", named -> named.relation().stored(Table::bytes).orElse(0L))
+            .bigint("rows", named -> named.relation().size(Table::rows).orElse(null))
             .bigint(
-                "files",
-                named -> named.relation().stored(table -> table.files().size()).orElse(null))
+                "bytes",
+                named ->
+                    named.relation().isStored()
+                        ? named.relation().size(Table::bytes).orElse(null)
+                        : Long.valueOf(0))
+            .bigint(
+                "files", named -> named.relation().size(table -> table.files().size()).orElse(null))
             .column(
                 "privileges", SqlType.arrayOf(SqlType.TEXT), named -> named.relation().privileges())
             .text("view_sql", named -> named.relation().viewSql()),
@@ -61,7 +65,7 @@ final class RelationLookups {
             .oid("relid", RelationInfo::oid)
             .name("schemaname", RelationInfo::schema)
             .name("relname", RelationInfo::simpleName)
-            .bigint("n_live_tup", each -> each.stored(Table::rows).orElse(null))
+            .bigint("n_live_tup", each -> each.size(Table::rows).orElse(null))
             .constant(SqlType.BIGINT, 0, "n_dead_tup"),
         BuiltInTable.inSystem("relation_spellings", RelationLookups::spellings)
             .text("spelling", Map.Entry::getKey)

@@ -226,14 +226,20 @@ class EstimatesTest {
 
   @Test
   void aViewOfEstimatesDoesNotTellHowManyRowsItHides() throws Exception {
-    sql.run("CREATE VIEW anger AS SELECT %s FROM tickets".formatted(SHARE));
     sql.run(
-        "CREATE USER ana PASSWORD 'a-long-password'; GRANT SELECT ON anger TO ana; GRANT USAGE ON MODEL small TO ana");
+        """
+        CREATE VIEW anger AS SELECT %s FROM tickets;
+        CREATE VIEW odd AS SELECT estimate_share(id %% 2 = 1) FROM tickets;
+        CREATE USER ana PASSWORD 'a-long-password';
+        GRANT SELECT ON anger, odd TO ana; GRANT USAGE ON MODEL small TO ana"""
+            .formatted(SHARE));
     String url = sql.connection().getMetaData().getURL();
     sql.close();
     sql = new Sql(DriverManager.getConnection(url, "ana", "a-long-password"));
-    assertThat(notices("TABLE anger")).contains("from a sample").doesNotContain("30,000");
-    assertThat(sql.rows("EXPLAIN TABLE anger"))
+    assertThatThrownBy(() -> sql.run("TABLE anger"))
+        .hasFieldOrPropertyWithValue("SQLState", "42501");
+    assertThat(notices("TABLE odd")).contains("from a sample").doesNotContain("30,000");
+    assertThat(sql.rows("EXPLAIN TABLE odd"))
         .asString()
         .doesNotContain("30,000", "30000", "0.0185");
   }

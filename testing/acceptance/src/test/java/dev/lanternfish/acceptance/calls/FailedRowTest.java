@@ -19,8 +19,9 @@ class FailedRowTest {
           CREATE TABLE t AS SELECT g AS id, CASE g WHEN 77 THEN 'sécret REFUSEDROW' ELSE 'fine ' || g END AS body
             FROM generate_series(1, 100) g;
           CREATE VIEW digest AS SELECT id, body, ai_summarize(body) AS summary FROM t;
+          CREATE VIEW excerpts AS SELECT length(body), right(body, 10), ai_summarize(right(body, 10)) FROM t;
           CREATE USER ana PASSWORD 'a long passphrase';
-          GRANT SELECT ON digest TO ana;
+          GRANT SELECT ON digest, excerpts TO ana;
           GRANT USAGE ON MODEL small TO ana""");
       String row = "text begins \"sécret REFUSEDROW\", and the row holds (77, sécret REFUSEDROW)";
       admin.run("SUBMIT JOB night AS CREATE TABLE copy AS TABLE digest");
@@ -29,6 +30,9 @@ class FailedRowTest {
       String url = admin.connection().getMetaData().getURL();
       try (Sql ana = new Sql(DriverManager.getConnection(url, "ana", "a long passphrase"))) {
         assertThatThrownBy(() -> ana.rows("TABLE digest"))
+            .hasMessageContaining("failed for a row: refused")
+            .hasMessageNotContaining("sécret");
+        assertThatThrownBy(() -> ana.rows("TABLE excerpts"))
             .hasMessageContaining("failed for a row: refused")
             .hasMessageNotContaining("sécret");
         admin.run("GRANT SELECT ON t TO ana");

@@ -133,7 +133,7 @@ class AnswerSharingTest {
       bo.run("SUBMIT JOB late AS CREATE TABLE late AS " + ask("crews", "[tag:late]"));
       await().until(() -> cluster.gateway().stats().tag("late").inFlight > 0);
       admin.run("REVOKE crew FROM bo");
-      assertFails(bo, "WAIT FOR JOB late", "42501");
+      assertFails(bo, "WAIT FOR JOB late", "42501").hasMessageContaining("has left role crew");
     } finally {
       cluster.gateway().configure(Map.of("stalled", false));
     }

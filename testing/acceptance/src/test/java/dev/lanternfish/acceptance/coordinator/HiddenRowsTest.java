@@ -27,6 +27,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Generated views, queries and settings, none of which may tell a reader what a view hides. */
 @Timeout(600)
@@ -280,6 +281,28 @@ class HiddenRowsTest {
     ana.run("RESET ALL; SET progress_interval = 0");
     assertThat(sameInAllWorlds("SELECT note::regclass FROM staff", "TABLE lent"))
         .contains("error 42P01");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT rows, bytes, files FROM system.relations WHERE name = '@.staff'",
+        "SELECT reltuples, pg_relation_size('@.staff') FROM pg_class WHERE oid = '@.staff'::regclass",
+        "SELECT n_live_tup FROM pg_stat_user_tables WHERE schemaname = '@' AND relname = 'staff'"
+      })
+  void onlyItsReadersSeeATablesSize(String query) throws Exception {
+    ana.run("RESET ALL");
+    admin.run("RESET search_path; GRANT USAGE ON SCHEMA world0, world2 TO ana");
+    String small = query.replace("@", "world0");
+    String large = query.replace("@", "world2");
+    try {
+      assertThat(ana.rows(large)).hasSize(1).isEqualTo(ana.rows(small));
+      admin.run("GRANT SELECT ON world2.staff TO ana");
+      assertThat(ana.rows(large)).isEqualTo(admin.rows(large)).isNotEqualTo(admin.rows(small));
+    } finally {
+      admin.run(
+          "REVOKE SELECT ON world2.staff FROM ana; REVOKE USAGE ON SCHEMA world0, world2 FROM ana");
+    }
   }
 
   /** All that the reader sees of a query and its plans, which must not differ between worlds. */
