@@ -145,7 +145,7 @@ class ComposedLoadsTest {
 
   /** Those that read their input once, and drop no row by its folder. */
   static Stream<String> allowedOperators() {
-    return OTHERS.stream().filter(form -> !form.matches(".*(@.*@|unnest).*"));
+    return OTHERS.stream().filter(form -> !form.matches(".*(@.*@|unnest|EXCEPT).*"));
   }
 
   @ParameterizedTest
