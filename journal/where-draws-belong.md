@@ -22,6 +22,7 @@ The relation alone now shows whether a subquery is correlated. `DrawForEachRun` 
 It replaces a step that did this while subqueries became joins. That step saw only correlation in the select list, and by then could not tell a nested subquery's draws from the subquery's own.
 
 **Wrong guesses.** We expected PostgreSQL to run all of a correlated subquery again. It keeps the rows of a function in `FROM`, which the generator showed. The first rule also took the groups below a `HAVING` for a `FROM` item, and drew them once.
+And a raced job's check looked for a draw in the subquery's value, where there no longer is one, so such a job failed with 40001 until `Inputs` learned the new form.
 
 ## Where PostgreSQL has no one answer
 

@@ -34,4 +34,6 @@ A scanner for each table would have multiplied the caches' memory. So each entry
 `foreign-files.py` makes 40 pairs of an owner and a neighbour, by a seed. The owner lies beside the neighbour, below it or far away, and may have imported a file. The neighbour names the owner's file as data or as equality deletes, by one of five spellings, or takes its manifest, its manifest list, its folder or its data path.
 The owner reads first, and must get its rows. The neighbour must fail, and its error must name the first foreign file, and nothing that only that file holds.
 
+The upgrade was tried by hand, on a store of 0.5.0 with a view, a materialized view and three unfinished jobs, which read, added to and created a lake's table. Each failed with 42501, and went on with the right counts of rows once the template was set.
+
 **Cost.** A catalog without keys reads nothing until its template is set, and a renamed table needs its old folder. No time was measured.

@@ -150,7 +150,7 @@ Leads that nobody has followed:
 - After an insert, a view's proxy labelled every new text, while its notice said that 45% go to the model.
 - 27 of 375 generated statements over endless lists gave other rows than PostgreSQL. Those that were read leave the order open.
 - A job whose borrowed batches expire buys the rest live.
-- Two spellings of one object in a single `UNION ALL` load it twice. A Hudi file that is named with no pattern is still read.
+- A Hudi file that is named with no pattern is still read.
 - `DECLARE` in a query of several statements fails without `BEGIN`. A finished `DELETE ... RETURNING` portal reports its count again.
 - Joined JSON files with a later byte-order mark, gzip files padded with zeros, zip archives with bzip2 or with a first entry in `xl/`, and a zstd file of one skippable frame are refused.
 - A failed job that is resumed over a day after its `cache_ttl` buys its answers again. Adding a limit for each minute stopped a gateway's calls for 56 s.
@@ -161,6 +161,7 @@ Leads that nobody has followed:
 
 | Lead | Result |
 |---|---|
+| Two spellings of one file in a single `UNION ALL` load it twice | A statement may now have one `only_new` call. With a doubled slash, `file://` or a link, it failed with 0A000 and loaded nothing |
 | A job of b6bea6cd loses its `AS OF` version if its model is missing | Z400 |
 | A stalled commit is back-dated for `AS OF` | Two readings `AS OF` one time agreed in three tries, but a plain reading did not: Z401 |
 | A coordinator that is left running through a restore in place | Z40 for the catalog, Z402 for the keeper's ledgers |

@@ -63,6 +63,12 @@ final class Inputs {
   private void add(Term term, Wanted wanted) {
     if (term instanceof Variable variable) {
       follow(variable);
+    } else if (term instanceof Term.Subquery(var kind, Rel.Compute list, Variable column)
+        && kind == Term.Subquery.Kind.SCALAR
+        && Terms.definitions(list.assignments()).get(column) instanceof Term value
+        && Terms.callsVolatileFunction(value)) {
+      // A subquery that draws computes its own select list.
+      add(new Term.Subquery(kind, list.input(), value), wanted);
     } else if (term instanceof Term.Subquery(var kind, Rel query, Term value)
         && kind == Term.Subquery.Kind.SCALAR
         && (Terms.hasCalls(value) || Terms.draws(value))
