@@ -29,5 +29,7 @@ A batch's answer did not replace a stored one that counted as missing, so its jo
 **Checked.** With the rules of 0.5.0 put back, all 20 seeds of `ThoughtsTest`'s oracle fail. Without the test of stored answers, all six of `StoredThoughtsTest`'s do.
 On a store that 0.5.0 wrote, 5,000 stored answers, 500 of which quote their rows' HTML, were all used again with no call.
 
+An independent tester (a model) got thoughts through that end in full-width bars, or in `<unused95>`. Both count now. Their forms are from memory, and were not seen from a model.
+
 **Left.** A thought in plain words passes. So does one under an unknown tag that the row holds too. An answer that is itself one leading `<think>` block loses it while the option is unset.
 Under a marker, a reply with no thought that quotes the marker once is cut, so a model that thinks only sometimes needs its server's parser.

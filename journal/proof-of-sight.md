@@ -11,7 +11,7 @@ Nothing is held, and no bill is read. The old check would not demand the right w
 - **The whole route waits,** and not only the rows with that medium. While it waits, all its probes are probes of sight. Otherwise an answered ordinary probe would close the breaker,
   and a gateway that turns away only the digits would hold a job with no reason given. The price is that a model which refuses PDFs fails a statement with one PDF among its pictures, unless `pdf` is vouched for.
 - **A probe is charged to the day, and not to the statement.** A second count inside the statement's figures would have had to be subtracted again for each later plan, and each run of a job.
-  A statement whose budget has no room for any call sends no probe.
+  A statement whose budget has no room for any call sends no probe. An independent tester (a model) then had every probe billed and broken off, and a job sent them without end outside its budget. So only 16 billed probes are free for each proof.
 - **An answered probe is no evidence about the site's question.** It must not convict a row, or spare a site whose first 100 inputs all failed.
 - **The digits are searched in the whole reply.** An undeclared thought would otherwise pass for blindness.
 - **The PDF holds a picture, and no text.** A gateway that passes on only a PDF's text would read printed text, and still be blind to every scan.

@@ -132,14 +132,16 @@ public sealed interface ThoughtEnd {
             "◁/think▷",
             "<channel|>",
             "<|channel|>final",
+            "<unused95>",
             "assistantfinal");
 
-    private static final List<String> SIGNS_OF_TAGS = List.of("</", "[/", "<|", "|>", "◁", OPENING);
+    private static final List<String> SIGNS_OF_TAGS =
+        List.of("</", "[/", "<|", "|>", "<｜", "｜>", "◁", OPENING);
 
     /** Tags count with their names, so that a row's HTML does not excuse {@code </ponder>}. */
     private static final Pattern TAG =
         Pattern.compile(
-            "<think>|(?:</|\\[/|<\\||◁)[^\\s<>\\[\\]|◁▷]{0,60}+(?:\\|?>|[]▷])?|\\w{0,30}+\\|>");
+            "<think>|(?:</|\\[/|<[|｜]|◁)[^\\s<>\\[\\]|｜◁▷]{0,60}+(?:[|｜]?>|[]▷])?|\\w{0,30}+[|｜]>");
 
     private static Stream<String> tagsIn(String text) {
       return SIGNS_OF_TAGS.stream().anyMatch(text::contains)

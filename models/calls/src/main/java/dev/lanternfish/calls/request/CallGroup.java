@@ -59,6 +59,9 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   /** Whether it is a probe of a {@link SightProof}. */
   boolean provesSight;
 
+  /** Whether it is such a probe, and one of the few that a budget does not count. */
+  boolean provesSightFree;
+
   long sentAt;
   long number;
   boolean flex;
@@ -150,7 +153,7 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
 
   @Override
   public boolean isBudgeted() {
-    return !provesSight;
+    return !provesSightFree;
   }
 
   @Override

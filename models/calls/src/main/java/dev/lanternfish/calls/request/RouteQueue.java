@@ -534,8 +534,8 @@ final class RouteQueue
     } else {
       remote.refusals.taken(group.sentAt);
     }
-    if (group.provesSight && outcome instanceof Outcome.Answered reply) {
-      sight.answered(group, reply, now);
+    if (group.provesSight) {
+      sight.replied(group, outcome, now);
     }
     // A replacement has no rival to beat, only the time after which it would straggle too.
     closeOut(

@@ -34,6 +34,10 @@ import org.jspecify.annotations.Nullable;
 final class SightProof {
   private static final long LIFETIME = MINUTES.toNanos(10);
   private static final int MOST_MISSES = 3;
+
+  /** Once so many billed probes have brought no proof, the next count against the budget. */
+  private static final int MOST_FREE_PROBES = 16;
+
   private static final int LEAST_NUMBER = 100_000;
 
   /** After this, or twice a row's usual time, another probe joins one that has no reply yet. */
@@ -56,6 +60,7 @@ final class SightProof {
   private @Nullable Challenge proposed;
   private long lastSentAt;
   private int misses;
+  private int billedProbes;
   private int cap = USUAL_CAP;
 
   SightProof(Model model, RemoteModel remote, Packer packer, Sender sender, SharedSite site) {
@@ -101,17 +106,20 @@ final class SightProof {
             new AnswerShape.Text(),
             new Question.Size(cap, 0, true),
             false);
-    return packer.probeOfSight(
-        remote.prompt(model, question),
-        new CallGroup.Attached(
-            new Input.Size(TEXT.length, 0, ProbeMedia.tokens(type, 0), type),
-            () ->
-                new CallGroup.Content(
-                    TEXT,
-                    List.of(
-                        medium == Medium.PDF
-                            ? ProbeMedia.pageOf(digits)
-                            : ProbeMedia.pictureOf(digits)))));
+    CallGroup probe =
+        packer.probeOfSight(
+            remote.prompt(model, question),
+            new CallGroup.Attached(
+                new Input.Size(TEXT.length, 0, ProbeMedia.tokens(type, 0), type),
+                () ->
+                    new CallGroup.Content(
+                        TEXT,
+                        List.of(
+                            medium == Medium.PDF
+                                ? ProbeMedia.pageOf(digits)
+                                : ProbeMedia.pictureOf(digits)))));
+    probe.provesSightFree = billedProbes < MOST_FREE_PROBES;
+    return probe;
   }
 
   /** A probe leaves as soon as it is proposed, or never. */
@@ -128,8 +136,10 @@ final class SightProof {
   }
 
   /** Call it before {@link #closed}. */
-  void answered(CallGroup probe, Outcome.Answered reply, long now) {
-    if (!(open.get(probe) instanceof Challenge(RemoteModel.Sight subject, String digits))) {
+  void replied(CallGroup probe, Outcome outcome, long now) {
+    billedProbes += outcome.usage().inputTokens() + outcome.usage().outputTokens() > 0 ? 1 : 0;
+    if (!(outcome instanceof Outcome.Answered reply
+        && open.get(probe) instanceof Challenge(RemoteModel.Sight subject, String digits))) {
       return;
     }
     Result result = reply.results().getFirst();
@@ -137,6 +147,7 @@ final class SightProof {
       remote.provenUntil.values().removeIf(until -> until <= now);
       remote.provenUntil.put(subject, now + LIFETIME);
       misses = 0;
+      billedProbes = 0;
     } else if (result instanceof Result.Failure failure
         && failure.reason() == Answer.Reason.CUT_OFF
         && probe.fullCap < CAP_WITH_THOUGHTS) {

@@ -229,6 +229,16 @@ class SightTest extends Simulated {
   }
 
   @Test
+  void billedProbesThatBringNoProofComeToCountAgainstTheBudget() {
+    start(1, new Quota(1000, 0, 0, 0));
+    gateway.blankShare = 1;
+    Run job = pictures(world.job(rows("row", 5))).with(it -> it.budget = calls(30)).finish();
+
+    assertFailed(job, SqlState.CONFIGURATION_LIMIT_EXCEEDED, "max_model_calls");
+    assertThat(gateway.arrivals).hasSize(16 + 30).allMatch(Service.Arrival::isProbeOfSight);
+  }
+
+  @Test
   void aStatementThatMayBuyNothingSendsNoProbe() {
     Run query = pictures(world.query(rows("row", 5))).with(it -> it.budget = calls(0)).finish();
 

@@ -45,6 +45,7 @@ class ThoughtsTest extends ProviderFixture {
           new Style("◁think▷", "◁/think▷"),
           new Style("<|channel>thought\n", "<channel|>"),
           new Style("<|channel|>analysis<|message|>", "<|channel|>final<|message|>"),
+          new Style("<unused94>thought\n", "<unused95>"),
           new Style("analysis", "assistantfinal"));
   private static final List<Style> UNKNOWN =
       List.of(
@@ -52,6 +53,7 @@ class ThoughtsTest extends ProviderFixture {
           new Style("[MUSE]", "[/MUSE]"),
           new Style("<|begin_of_thought|>", "<|end_of_thought|>"),
           new Style("", "<answer|>"),
+          new Style("", "<｜end▁of▁thinking｜>"),
           new Style("", "◁end▷"));
   private static final List<String> WORDS =
       List.of("It is late", "Start with", "Beginne mit", "用户", ".", " ", "\n", "`", "\"", "4", "<");
