@@ -23,6 +23,7 @@ import dev.lanternfish.tables.files.ParquetScanner;
 import dev.lanternfish.tables.files.TextScanner;
 import dev.lanternfish.tables.iceberg.ExternalTables;
 import dev.lanternfish.tables.iceberg.FileMerger;
+import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.Partitioner;
 import dev.lanternfish.tables.iceberg.PositionDeletes;
@@ -378,7 +379,11 @@ public final class Storage implements Scanner, AutoCloseable {
         () -> {
           try {
             delete(
-                store.list(folder + "/").stream().map(ObjectStore.Listed::key).toList(), () -> {});
+                store.list(folder + "/").stream()
+                    .map(ObjectStore.Listed::key)
+                    .filter(key -> FileNames.parse(key).isPresent())
+                    .toList(),
+                () -> {});
           } catch (SqlException e) {
             LOG.debug("Left the files in {} for later", folder, e);
           }

@@ -80,6 +80,26 @@ class CollectorTest {
   }
 
   @Test
+  void aTableThatIsRolledBackTakesOnlyItsOwnFilesWithIt() {
+    var name = new TableName("public", "given_up");
+    String folder;
+    try (Transaction transaction = one.tables.begin()) {
+      Table table = transaction.create(name, List.of(column("id", SqlType.BIGINT)), Map.of());
+      one.write(table, List.of(row(2L)));
+      folder = FileNames.key(table.metadata().location());
+      assertThat(store.list(folder)).isNotEmpty();
+      store.put(folder + "/a-note.txt", new byte[1]);
+    }
+
+    await()
+        .untilAsserted(
+            () ->
+                assertThat(store.list(folder))
+                    .extracting(ObjectStore.Listed::key)
+                    .containsExactly(folder + "/a-note.txt"));
+  }
+
+  @Test
   void aRunningStatementKeepsWhatItReadsAndWrites() {
     try (Transaction running = one.tables.begin()) {
       one.insert(running, List.of(row(2L)));
