@@ -29,6 +29,8 @@ The requested name is often not the one in the reply, so refusing all others wou
 - **A name is learned once.** If probes could agree again, they would agree on the fallback whenever it answered everything, which is the case to catch.
 - **Agreement is a lead, not a run.** Three equal probes in a row come by chance from a stand-in that writes a quarter of the replies. A name needs a lead of 4 over all others, or of 10 once two names have been seen. These figures come from the odds of a random walk.
 - **`served_as` turns learning off.** Otherwise nothing could protect a worker that starts while a fallback answers everything.
+- **The probes are outside the budget.** At first they were not, and a budget of one call for each row failed. If the gateway refuses them, the held replies vote instead.
+- **A reply that counts no tokens shows nothing.** A guardrail's notice that echoed the requested name once unseated the name that had been learned.
 - **The name is not kept in the store.** That would protect such a worker too, but needs a new kind of file, with its backup, erasure and loss.
 - **A batch's lines vote in place of probes.** Its collector has no permits, and answers that come after a cancel have no job left to probe for them.
 
@@ -39,7 +41,10 @@ Embeddings keep their own check, which is in the store and fails the statement a
 A bound by bytes alone fails good rows, since one token can hold a line of dashes. So the bound is the lower of three quarters of the words and an eighth of the bytes. For English, a cut shows once about half is lost.
 A count under 500, or 120 for embeddings, is ignored: no context is so small, and some gateways report a constant.
 
-A reply about many embeddings has one count, in which a long text's cut can hide. So a text over 4 kB goes alone, until one nearly as long has been read whole. That costs requests only in a worker's first wave.
+A reply about many embeddings has one count, in which a long text's cut can hide. So a text over 960 bytes goes alone, until a lone text's count has shown that the context is large enough. Live, that costs requests mostly in a worker's first wave.
+
+An independent tester (a model) broke the first version three times. Its bound of 4 kB missed a context of 256 tokens. It trusted the bytes of any text that passed, so one long word vouched for prose of its length.
+And a server that leaves its cache's tokens out of every count made good rows NULL under a long instruction. No count tells that from a cut, so `max_input_bytes` turns the check off.
 
 ## Base64
 
@@ -49,3 +54,4 @@ A gateway that sends base64 whatever it is asked cannot be checked, and is taken
 ## `store`
 
 Gemini and Cerebras refuse the field. Sending it only to OpenAI's own hosts would miss every company gateway in front of them. So it is sent to all, and dropped where a refusal names it before any request with it was answered.
+A gateway that refused it without naming it then failed every statement. Dropping it after a run of refusals would leak rows after any passing fault, so probes try with and without it in turn.

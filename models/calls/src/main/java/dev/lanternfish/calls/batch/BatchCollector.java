@@ -81,7 +81,7 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
         lengths[request] = reply.body().length;
         if (model.kind() == Model.Kind.CHAT) {
           Signature signature = provider.signature(model.gateway().api(), reply.body());
-          usesOwnName |= signature.names(model);
+          usesOwnName |= !signature.countsNothing() && signature.names(model);
           if (!signature.name().isEmpty()) {
             names.add(signature);
           }
@@ -182,7 +182,12 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
 
   /** The owners judge the rest, since they may know the model's name from live calls. */
   private boolean isByAnother(Signature reply) {
-    return usesOwnName && !reply.name().isEmpty() && !reply.names(model);
+    if (reply.name().isEmpty()) {
+      return false;
+    }
+    return usesOwnName
+        ? !reply.names(model)
+        : reply.countsNothing() && names.winner() instanceof String name && !name.equals(reply.stem());
   }
 
   /**

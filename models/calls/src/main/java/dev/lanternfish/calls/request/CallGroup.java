@@ -61,6 +61,8 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
 
   /** Whether it is such a probe, and one of the few that a budget does not count. */
   boolean provesSightFree;
+  /** Whether it is one of the probes that a {@link NameCheck} gets outside the budget. */
+  boolean asksName;
 
   long sentAt;
   long number;
@@ -153,7 +155,12 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
 
   @Override
   public boolean isBudgeted() {
-    return !provesSightFree;
+    return !provesSightFree && !asksName;
+  }
+
+  @Override
+  public boolean needsBudgetLeft() {
+    return !asksName;
   }
 
   @Override
@@ -186,7 +193,9 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   public Prompt.Encoded encode() {
     Tier tier = flex ? Tier.FLEX : Tier.STANDARD;
     if (attached == null) {
-      return prompt.encode(texts(), load.cap(), tier);
+      return isProbe()
+          ? prompt.encodeProbe(ProbeText.of(nonce, textBytes), load.cap())
+          : prompt.encode(texts(), load.cap(), tier);
     }
     Content content = attached.content().get();
     return prompt.encode(
@@ -196,7 +205,7 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   private List<byte[]> texts() {
     List<byte[]> texts = new ArrayList<>(calls.size());
     calls.forEach(call -> texts.add(call.text()));
-    return isProbe() ? List.of(ProbeText.of(nonce, textBytes)) : texts;
+    return texts;
   }
 
   @Override

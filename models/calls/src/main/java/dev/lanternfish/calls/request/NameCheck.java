@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.request;
 
+import java.util.ArrayList;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import dev.lanternfish.calls.wire.Loop;
@@ -35,7 +36,12 @@ final class NameCheck {
   private final Loop loop;
   private final NameVotes votes = new NameVotes();
   private final Map<CallGroup, Held> held = new LinkedHashMap<>();
+
+  /** Those of held replies, which vote only if the gateway refuses probes. */
+  private final List<Signature> reserveVoters = new ArrayList<>();
+
   private int probes;
+  private int freeProbesSent;
   private boolean hasWarned;
 
   NameCheck(Model model, ServedName served, Loop loop) {
@@ -54,12 +60,21 @@ final class NameCheck {
       return false;
     }
     votes.note(reply.signature());
+    reserveVoters.add(reply.signature());
     held.put(group, new Held(reply, now));
     return true;
   }
 
   /** The outcome, unless it is another's answer. */
   Outcome screen(CallGroup group, Outcome outcome) {
+    if (group.isProbe()
+        && !held.isEmpty()
+        && (outcome instanceof Outcome.Unexplained || outcome instanceof Outcome.BadInput)) {
+      reserveVoters.forEach(votes::add);
+      reserveVoters.clear();
+      settle();
+      loop.execute(this::releaseIfDecided);
+    }
     if (!(outcome instanceof Outcome.Answered reply)) {
       return outcome;
     }
@@ -84,15 +99,23 @@ final class NameCheck {
     if (served.isOpen(model)) {
       probes++;
       votes.add(probe);
-      if (votes.winner() instanceof String name) {
-        served.agree(name);
-      }
+      settle();
+    }
+  }
+
+  private void settle() {
+    if (served.isOpen(model) && votes.winner() instanceof String name) {
+      served.agree(name);
     }
   }
 
   /** Vectors have a check of their own, which outlasts the worker. */
   private boolean isOwn(Outcome.Answered reply) {
-    return model.kind() != Model.Kind.CHAT || served.admits(reply.signature(), model);
+    if (model.kind() != Model.Kind.CHAT) {
+      return true;
+    }
+    served.observe(reply.signature(), model);
+    return served.admits(reply.signature(), model);
   }
 
   private boolean isUndecided() {
@@ -102,6 +125,15 @@ final class NameCheck {
   /** At least how many more probes the held replies wait for. */
   int probesWanted() {
     return !held.isEmpty() && isUndecided() ? Math.min(votes.missing(), MOST_PROBES - probes) : 0;
+  }
+
+  /** Whether the next probe is outside the budget, which may have room only for the rows. */
+  boolean hasFreeProbe() {
+    return probesWanted() > 0 && freeProbesSent < MOST_PROBES;
+  }
+
+  void sent(CallGroup group) {
+    freeProbesSent += group.asksName ? 1 : 0;
   }
 
   /** Another site's replies can decide it too. */
@@ -122,6 +154,8 @@ final class NameCheck {
   void closed(CallGroup group) {
     if (!held.isEmpty()) {
       held.remove(group);
+    } else {
+      reserveVoters.clear();
     }
   }
 

@@ -154,7 +154,7 @@ final class Packer {
   }
 
   private boolean mayBeCut(Call call) {
-    return model.kind() == Model.Kind.EMBEDDING && remote.mayBeCut(call.textBytes());
+    return remote.mayBeCut(call.prompt, call.textBytes());
   }
 
   /** A pack's texts share one context. Each text to embed has its own. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.request;
 
+import dev.lanternfish.gateway.provider.TokenUsage;
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.core.attachment.Medium;
 import dev.lanternfish.core.model.CallSite;
@@ -36,7 +37,7 @@ public final class RemoteModel {
           .<List<Object>, PackCheck>build()
           .asMap();
   private final Map<List<Object>, ServedName> servedNames = new HashMap<>();
-  private int longestEmbeddedWhole = RequestForm.LONGEST_UNCUT_BYTES;
+  private int longestUnchecked;
   private int embeddingInputs = 256;
   private int largestAnswered;
   private int tooLarge;
@@ -75,15 +76,12 @@ public final class RemoteModel {
   /**
    * Whether a text to embed must go alone, since other texts' tokens would hide that it was cut.
    */
-  boolean mayBeCut(int bytes) {
-    return bytes > longestEmbeddedWhole;
+  boolean mayBeCut(Prompt prompt, int bytes) {
+    return bytes > longestUnchecked && bytes > prompt.longestUnchecked();
   }
 
-  /**
-   * A cut shows only once half of a text is lost, so one that is a little longer may join others.
-   */
-  void embeddedAlone(int bytes) {
-    longestEmbeddedWhole = Math.max(longestEmbeddedWhole, bytes + bytes / 4);
+  void embeddedAlone(Prompt prompt, byte[] text, TokenUsage usage) {
+    longestUnchecked = Math.max(longestUnchecked, prompt.longestUnchecked(text, usage));
   }
 
   Habits habits(CallSite site) {

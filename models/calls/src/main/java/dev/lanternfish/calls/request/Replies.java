@@ -280,8 +280,9 @@ final class Replies {
     remote.answeredInputs(group.calls.size());
     if (group.prompt().model().kind() == Model.Kind.EMBEDDING
         && group.calls.size() == 1
-        && answered.results().getFirst() instanceof Result.Value) {
-      remote.embeddedAlone((int) group.textBytes);
+        && answered.results().getFirst() instanceof Result.Value
+        && group.calls.getFirst().state == Call.State.SENT) {
+      remote.embeddedAlone(group.prompt(), group.calls.getFirst().text(), answered.usage());
     }
     BitSet withheld = packs.withheld(group, answered.results());
     for (int i = withheld.nextClearBit(0);

@@ -11,11 +11,8 @@ import dev.lanternfish.gateway.provider.Prompt;
  */
 public record RequestForm(
     Prompt prompt, int mostRows, int mostBytes, boolean trusted, int packCheck) {
-  /** A text of this length is not seen to be cut by a context of 512 tokens. */
-  static final int LONGEST_UNCUT_BYTES = 4096;
-
   /** Whether a text needs a request of its own, whose count of tokens shows if it was cut. */
   public boolean goesAlone(int bytes) {
-    return prompt.model().kind() == Model.Kind.EMBEDDING && bytes > LONGEST_UNCUT_BYTES;
+    return bytes > prompt.longestUnchecked();
   }
 }

@@ -418,6 +418,7 @@ final class RouteQueue
       boolean isShort = monitor.breaker.isOpen() || names.probesWanted() > 0;
       int bytes = isShort ? 0 : attribution.controlBytes(now);
       CallGroup probe = probes.next(bytes, site.standing().awaitsValue());
+      probe.asksName = names.hasFreeProbe();
       if (sender.weight(probe.load()) <= heaviest) {
         return probe;
       }
@@ -499,6 +500,7 @@ final class RouteQueue
     silence.sent(now);
     attribution.sent(group, now);
     probeTiming.sent(group, now);
+    names.sent(group);
     sight.sent(group, now);
     for (Call call : group.calls) {
       site.stragglers().endReplacement(call);

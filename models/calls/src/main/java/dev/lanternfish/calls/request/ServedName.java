@@ -12,16 +12,21 @@ public final class ServedName {
   private boolean usesOwnName;
   private @Nullable String agreed;
 
+  /** A gateway that answers under the model's own name has no other for it. */
+  void observe(Signature reply, Model model) {
+    usesOwnName = usesOwnName || (!reply.countsNothing() && reply.names(model));
+  }
+
   /** Whether the reply is known to be the model's. One that names no model is taken to be. */
   public boolean admits(Signature reply, Model model) {
     if (reply.name().isEmpty()) {
       return true;
     }
-    if (reply.names(model)) {
-      usesOwnName = true;
-      return true;
-    }
-    return !usesOwnName && model.servedAs().isEmpty() && reply.stem().equals(agreed);
+    boolean hasOtherName = !usesOwnName && model.servedAs().isEmpty() && agreed != null;
+    // A guardrail in front of such a gateway can only echo the name that it was asked for.
+    return reply.names(model)
+        ? !(hasOtherName && reply.countsNothing())
+        : hasOtherName && reply.stem().equals(agreed);
   }
 
   /** Whether a name on which replies agree may yet be taken for the model's. */

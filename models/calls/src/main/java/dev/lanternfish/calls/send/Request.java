@@ -22,6 +22,9 @@ public interface Request {
   /** False if it is charged only to the day's usage, and not to its statement. */
   boolean isBudgeted();
 
+  /** False if it goes though the budget is spent, since paid replies wait for it. */
+  boolean needsBudgetLeft();
+
   /** Whether its rows have another request open, and so can do without it. */
   boolean isOptional();
 

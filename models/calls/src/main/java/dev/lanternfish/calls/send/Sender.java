@@ -283,7 +283,7 @@ public final class Sender {
         request.isBudgeted()
             ? request.load().worstCase(model, source.tally().excessTokens())
             : new Amount(1, 1, model.prices().mostCost(1, 1));
-    if (!account.covers(worstCase)) {
+    if (request.needsBudgetLeft() && !account.covers(worstCase)) {
       if (!request.isOptional()) {
         account.need(worstCase);
       }

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.simulation;
 
+import dev.lanternfish.core.model.ModelSettings;
 import static dev.lanternfish.calls.simulation.OddReplies.chat;
 import static dev.lanternfish.calls.simulation.OddReplies.pick;
 import static dev.lanternfish.calls.simulation.OddReplies.reply;
@@ -111,6 +112,11 @@ class OddGatewaysTest extends Simulated {
   void aTextThatWasCutFailsAndNoOtherDoes(int seed) {
     var random = new Random(seed * 1_000_003L);
     gateway.contextTokens = pick(random, List.of(512, 2048, 4096));
+    if (seed % 2 == 0) {
+      // A long text whose cut cannot show must not vouch for others of its length.
+      gateway.contextTokens = pick(random, List.of(128, 256, 512, 2048));
+      world.job(rows("QUJD".repeat(20_000), 20)).with(run -> run.function = ModelFunction.EMBED).finish();
+    }
     int fitting = (int) gateway.contextTokens * 4 / 20 - 1;
     List<String> texts =
         IntStream.range(0, 300)
@@ -170,6 +176,60 @@ class OddGatewaysTest extends Simulated {
         .with(run -> run.servedAs = List.of("pebble-mini"))
         .finish()
         .assertRight();
+  }
+
+  @Test
+  void aBudgetWithRoomOnlyForTheRowsIsEnoughToLearnAName() {
+    gateway.signs = _ -> "atlas-large";
+    Run query = world.query(rows("row", 20));
+    query.budget = new ModelSettings.Budget(20, Long.MAX_VALUE, Double.MAX_VALUE);
+
+    assertThat(query.finish().assertRight().stats().calls()).isEqualTo(20);
+  }
+
+  @Test
+  void theRowsRepliesVoteIfTheGatewayRefusesProbes() {
+    gateway.signs = _ -> "atlas-large";
+    gateway.rule = request -> request.isProbe() ? 400 : 200;
+    world.query(rows("row", 60)).finish().assertRight();
+    assertThat(gateway.arrivals).filteredOn(request -> !request.isProbe()).hasSize(60);
+  }
+
+  @Test
+  void aNoticeThatEchoesTheRequestedNameDoesNotUnseatTheGatewaysOwn() {
+    gateway.signs = _ -> "atlas-large";
+    world.job(rows("earlier", 50)).finish().assertRight();
+    var notice = new HashMap<>(chat("Blocked.", "stop", "quill"));
+    notice.put("usage", Map.of("prompt_tokens", 0, "completion_tokens", 0));
+    gateway.oddly =
+        request ->
+            Service.isBad(request.texts.getFirst()) ? reply(200, notice, false).apply(request) : null;
+
+    world.job(rows("CUTOFF", 10)).finish().assertRight();
+    world.job(rows("later", 50)).finish().assertRight();
+  }
+
+  @Test
+  void aDeclaredMaxInputBytesEndsTheCheckForCuts() {
+    gateway.contextTokens = 600;
+    world.job(List.of(LONG_TEXT.repeat(9))).with(run -> run.maxInputBytes = 99_000).finish().assertRight();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 50})
+  void aGatewayThatRefusesStoreWithoutNamingItIsAskedWithout(int rows) {
+    gateway.rule = request -> request.forbidsStoring ? 400 : 200;
+    world.query(rows("row", rows)).finish().assertRight();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void noSpellOfRefusalsSendsARowThatTheProviderMayKeep(int refusals) {
+    start(1, new Quota(1000, 0, 0, 0));
+    gateway.rule = _ -> gateway.arrivals.size() <= refusals ? 400 : 200;
+    world.job(List.of("row")).finish().assertRight();
+    world.job(rows("later", 5)).finish().assertRight();
+    assertThat(gateway.arrivals).allMatch(request -> request.forbidsStoring || request.isProbe());
   }
 
   @Test

@@ -56,6 +56,7 @@ final class Service {
     final int cap;
     final long at;
     String instruction = "";
+    boolean forbidsStoring;
     List<Media> media = List.of();
     long inputTokens;
     long outputTokens;
@@ -365,6 +366,7 @@ final class Service {
           new Arrival(worker, textsOf(request), request.path("max_tokens").asInt(), time.now());
       arrival.instruction = request.at("/messages/0/content").asText();
       arrival.media = mediaOf(request);
+      arrival.forbidsStoring = request.has("store");
       arrivals.add(arrival);
       byte[] body = reply(arrival, request);
       Set<Exchange.Listener> connection = alone ? new LinkedHashSet<>() : shared;

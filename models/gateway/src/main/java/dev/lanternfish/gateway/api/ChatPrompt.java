@@ -166,26 +166,35 @@ final class ChatPrompt implements Prompt {
 
   @Override
   public Encoded encode(List<byte[]> texts, int cap, Tier tier) {
+    return encode(texts, cap, tier, false);
+  }
+
+  @Override
+  public Encoded encodeProbe(byte[] text, int cap) {
+    return encode(List.of(text), cap, Tier.STANDARD, true);
+  }
+
+  private Encoded encode(List<byte[]> texts, int cap, Tier tier, boolean isProbe) {
     long textBytes = 0;
     for (byte[] text : texts) {
       textBytes += text.length;
     }
-    ChatApi.Request request = request(texts.size(), cap, tier);
+    ChatApi.Request request = request(texts.size(), cap, tier, isProbe);
     return new Encoded(
         post(request, texts.size() > 1 ? pack(request, texts) : template(request).fill(texts)),
-        new Sent(request, tier, texts, inputTokens(texts.size(), textBytes)));
+        new Sent(request, tier, texts, inputTokens(texts.size(), textBytes), isProbe));
   }
 
   @Override
   public Encoded encode(
       byte[] text, List<Attachment> attachments, long inputTokens, int cap, Tier tier) {
-    ChatApi.Request request = request(1, cap, tier);
+    ChatApi.Request request = request(1, cap, tier, false);
     return new Encoded(
         post(request, template(request).replaceString(Messages.parts(api, text, attachments))),
-        new Sent(request, tier, List.of(text), inputTokens));
+        new Sent(request, tier, List.of(text), inputTokens, false));
   }
 
-  private ChatApi.Request request(int rows, int cap, Tier tier) {
+  private ChatApi.Request request(int rows, int cap, Tier tier, boolean isProbe) {
     Wording wording =
         rows == 1 && terse != null && dialect.schemaTrust.omitsShape() ? terse : wording(rows);
     return new ChatApi.Request(
@@ -194,7 +203,7 @@ final class ChatPrompt implements Prompt {
         dialect.wantsMaxCompletionTokens,
         caching(wording),
         tier == Tier.FLEX && api.mayAskForFlex() && !dialect.refusesFlex,
-        api.mayForbidStoring() && !dialect.refusesStore);
+        api.mayForbidStoring() && dialect.store.isSent(isProbe));
   }
 
   private Post post(ChatApi.Request request, byte[] body) {
@@ -250,6 +259,7 @@ final class ChatPrompt implements Prompt {
     private final boolean flex;
     private final boolean hasCacheMarks;
     private final boolean forbidsStoring;
+    private final boolean isProbe;
     private final CutInputs cut;
     private final long inputTokens;
     private final ThoughtEnd thoughtEnd;
@@ -259,7 +269,8 @@ final class ChatPrompt implements Prompt {
     private final boolean newCapField = dialect.wantsMaxCompletionTokens;
     private final boolean roomToReason = dialect.reasons || namedCap() > 0;
 
-    Sent(ChatApi.Request request, Tier tier, List<byte[]> texts, long inputTokens) {
+    Sent(ChatApi.Request request, Tier tier, List<byte[]> texts, long inputTokens, boolean isProbe) {
+      this.isProbe = isProbe;
       rows = texts.size();
       thoughtEnd = ThoughtEnd.of(model, question, texts);
       thoughtEndOfRows =
@@ -270,7 +281,7 @@ final class ChatPrompt implements Prompt {
       cap = request.cap();
       flex = request.flex();
       forbidsStoring = request.forbidsStoring();
-      cut = CutInputs.ofChat(instruction, texts);
+      cut = CutInputs.ofChat(model, instruction, texts);
       hasCacheMarks = request.caching() != Caching.UNSAID;
       this.inputTokens = inputTokens;
       wording = request.wording();
@@ -283,7 +294,9 @@ final class ChatPrompt implements Prompt {
       if (written == null) {
         return refused(new Refusal(model, reply, inputTokens));
       }
-      dialect.takesStore |= forbidsStoring;
+      if (api.mayForbidStoring() && !dialect.store.answered(forbidsStoring)) {
+        return new Outcome.Reworded(written.usage());
+      }
       if (rows == 1 && Objects.equals(wording.format(), single.format())) {
         schemaRefusalsToIgnore = REFUSALS_OF_A_WORKING_SCHEMA;
       }
@@ -323,14 +336,17 @@ final class ChatPrompt implements Prompt {
     }
 
     private Outcome refused(Refusal refusal) {
+      if (isProbe && refusal.isBadRequest()) {
+        dialect.store.probeRefused(forbidsStoring);
+      }
       if (!newCapField && refusal.isAboutCapField()) {
         dialect.wantsMaxCompletionTokens = true;
       } else if (hasCacheMarks && refusal.isAboutCacheMarks()) {
         dialect.refusesCacheMarks = true;
       } else if (flex && refusal.isAboutFlex()) {
         dialect.refusesFlex = true;
-      } else if (forbidsStoring && !dialect.takesStore && refusal.isAboutStore()) {
-        dialect.refusesStore = true;
+      } else if (forbidsStoring && refusal.isAboutStore() && dialect.store.giveUpUnlessTaken()) {
+        return new Outcome.Reworded(refusal.usage());
       } else if (wording.format() != null && refusal.isAboutSchema()) {
         // On Bedrock, that is also what an input gets whose answer cannot fit the schema.
         if (rows == 1 && schemaRefusalsToIgnore > 0) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.gateway.api;
 
+import com.google.common.primitives.Ints;
+import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
@@ -9,7 +11,8 @@ import java.util.List;
 /**
  * Notices that a server, such as Ollama, has cut an input to its context and answered about the
  * rest: its reply counts fewer tokens than any tokenizer would. For English, that shows once about
- * half of the text is lost.
+ * half of the text is lost. A model with {@code max_input_bytes} is declared to read all that it is
+ * sent, and is not checked.
  *
  * @param smallestContext a lower count is no cut, but a gateway that does not really count
  * @param leastTokens what every count of the whole request reaches
@@ -26,15 +29,35 @@ record CutInputs(int smallestContext, long leastTokens) {
 
   private static final int IDEOGRAPHS_PER_WORD = 4;
 
-  static CutInputs ofChat(byte[] instruction, List<byte[]> texts) {
-    return of(SMALLEST_CHAT_CONTEXT, instruction, texts);
+  static CutInputs ofChat(Model model, byte[] instruction, List<byte[]> texts) {
+    return of(model, SMALLEST_CHAT_CONTEXT, instruction, texts);
   }
 
-  static CutInputs ofEmbeddings(List<byte[]> texts) {
-    return of(SMALLEST_EMBEDDING_CONTEXT, new byte[0], texts);
+  static CutInputs ofEmbeddings(Model model, List<byte[]> texts) {
+    return of(model, SMALLEST_EMBEDDING_CONTEXT, new byte[0], texts);
   }
 
-  private static CutInputs of(int smallestContext, byte[] instruction, List<byte[]> texts) {
+  /** No cut shows in a text to embed of so many bytes, whatever the context. */
+  static int longestUnchecked(Model model) {
+    return model.maxInputBytes() > 0
+        ? Integer.MAX_VALUE
+        : SMALLEST_EMBEDDING_CONTEXT * MOST_BYTES_PER_TOKEN;
+  }
+
+  /** The context holds at least the tokens that were counted for one text. */
+  static int longestUnchecked(Model model, byte[] text, TokenUsage usage) {
+    boolean doesNotCount =
+        !usage.reported()
+            || (usage.inputTokens() < SMALLEST_EMBEDDING_CONTEXT
+                && ofEmbeddings(model, List.of(text)).leastTokens() > SMALLEST_EMBEDDING_CONTEXT);
+    return Ints.saturatedCast(
+        doesNotCount ? 2L * text.length : usage.inputTokens() * MOST_BYTES_PER_TOKEN);
+  }
+
+  private static CutInputs of(Model model, int smallestContext, byte[] instruction, List<byte[]> texts) {
+    if (model.maxInputBytes() > 0) {
+      return new CutInputs(smallestContext, 0);
+    }
     long bytes = instruction.length;
     for (byte[] text : texts) {
       bytes += text.length;
@@ -84,7 +107,7 @@ record CutInputs(int smallestContext, long leastTokens) {
     if (answered.results().size() > 1) {
       return new Outcome.BadPack(usage);
     }
-    String message = "the model read only %d tokens of the input".formatted(usage.inputTokens());
+    String message = "the gateway counted only %d tokens of the input; if it cut none, set the model's max_input_bytes".formatted(usage.inputTokens());
     return answered.with(List.of(new Result.Failure(Reason.INPUT_TOO_LONG, message)), usage);
   }
 }

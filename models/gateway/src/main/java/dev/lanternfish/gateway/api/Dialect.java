@@ -12,14 +12,11 @@ final class Dialect {
   /** It spends output tokens on reasoning before it answers. */
   boolean reasons;
 
-  /** It has answered a request with {@code store}, so no refusal is taken to be about that. */
-  boolean takesStore;
-
-  boolean refusesStore;
   boolean refusesFlex;
   boolean reportsCacheWrites;
   boolean refusesCacheMarks;
 
+  final StoreField store = new StoreField();
   final SchemaTrust schemaTrust = new SchemaTrust();
 
   /** By a model's parameters, which can set the size of its vectors. */

@@ -41,6 +41,16 @@ record EmbeddingPrompt(Model model, Question question, VectorCoding coding) impl
   }
 
   @Override
+  public int longestUnchecked() {
+    return CutInputs.longestUnchecked(model);
+  }
+
+  @Override
+  public int longestUnchecked(byte[] text, TokenUsage usage) {
+    return CutInputs.longestUnchecked(model, text, usage);
+  }
+
+  @Override
   public Encoded encode(List<byte[]> texts, int cap, Tier tier) {
     boolean base64 = coding.asksForBase64(tier == Tier.BATCH);
     byte[] body =
@@ -59,7 +69,7 @@ record EmbeddingPrompt(Model model, Question question, VectorCoding coding) impl
     int rows = texts.size();
     long tokens = inputTokens(rows, texts.stream().mapToLong(text -> text.length).sum());
     int replyBytes = Math.clamp((rows + 1L) * REPLY_BYTES_PER_ROW, 0, MAX_REPLY_BYTES);
-    CutInputs cut = CutInputs.ofEmbeddings(texts);
+    CutInputs cut = CutInputs.ofEmbeddings(model, texts);
     return new Encoded(
         new Post("embeddings", body, replyBytes),
         reply -> decode(reply, rows, tokens, cut, base64, tier));

@@ -158,7 +158,7 @@ final class Refusal {
     return meaning.isIn(words);
   }
 
-  private boolean isBadRequest() {
+  boolean isBadRequest() {
     return status == 400 || status == 422;
   }
 

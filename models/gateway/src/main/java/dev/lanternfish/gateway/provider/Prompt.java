@@ -62,6 +62,21 @@ public interface Prompt {
     throw SqlException.unsupported("an attachment for " + question().function().sqlName());
   }
 
+  /** The most bytes of a text whose cut by the server could not show in a reply about it alone. */
+  default int longestUnchecked() {
+    return Integer.MAX_VALUE;
+  }
+
+  /** The same, given that the text has been answered alone with this usage. */
+  default int longestUnchecked(byte[] text, TokenUsage usage) {
+    return Integer.MAX_VALUE;
+  }
+
+  /** It holds no row, so it may be worded as an experiment. */
+  default Encoded encodeProbe(byte[] text, int cap) {
+    return encode(List.of(text), cap);
+  }
+
   default Encoded encode(List<byte[]> texts, int cap) {
     return encode(texts, cap, Tier.STANDARD);
   }
