@@ -169,7 +169,10 @@ final class ChatAnswers {
   private static JsonNode fenced(String content) {
     int open = content.indexOf(FENCE);
     int close = content.lastIndexOf(FENCE);
-    if (close < open + FENCE.length()) {
+    // With an object beside it, the block may be a thought's draft.
+    if (close < open + FENCE.length()
+        || content.lastIndexOf('{', open) >= 0
+        || content.indexOf('{', close) >= 0) {
       return MissingNode.getInstance();
     }
     String block = content.substring(open + FENCE.length(), close).replaceFirst("^(?i:json)", "");

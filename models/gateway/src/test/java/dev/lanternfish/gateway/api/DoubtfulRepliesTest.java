@@ -50,6 +50,14 @@ class DoubtfulRepliesTest extends ProviderFixture {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"Hm. ```{'answer':'a'}``` No. {'answer':'b'}", "{'answer':'b'}, not ```{'answer':'a'}```"})
+  void aFencedBlockBesideAnotherObjectIsNoAnswer(String reply) {
+    Prompt classify = prompt(ModelFunction.CLASSIFY, "a", "b");
+    assertThat(values(classify, answer(classify, ONE, reply))).containsExactly("OFF_SCHEMA");
+  }
+
   @Test
   void aWaitThatIsNamedInTheBodyIsKept() {
     String body = "[{'error':{'code':429,'details':[{'links':[]},{'retryDelay':'37.5s'}]}}]";
