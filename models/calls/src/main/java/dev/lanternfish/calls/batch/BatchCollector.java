@@ -187,7 +187,9 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
     }
     return usesOwnName
         ? !reply.names(model)
-        : reply.countsNothing() && names.winner() instanceof String name && !name.equals(reply.stem());
+        : reply.countsNothing()
+            && names.winner() instanceof String name
+            && !name.equals(reply.stem());
   }
 
   /**

@@ -61,6 +61,7 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
 
   /** Whether it is such a probe, and one of the few that a budget does not count. */
   boolean provesSightFree;
+
   /** Whether it is one of the probes that a {@link NameCheck} gets outside the budget. */
   boolean asksName;
 

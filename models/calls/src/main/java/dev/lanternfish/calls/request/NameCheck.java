@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.request;
 
-import java.util.ArrayList;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import dev.lanternfish.calls.wire.Loop;
@@ -9,6 +8,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.Signature;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -163,10 +163,13 @@ final class NameCheck {
     String name =
         Ascii.truncate(
             CharMatcher.javaIsoControl().removeFrom(reply.signature().name()), LONGEST_NAME, "...");
+    String remark =
+        reply.signature().names(model)
+            ? "that is not its usual name there, and no tokens were counted, as with a guardrail"
+            : "if that is the same model, add the name to its option served_as";
     String message =
-        ("gateway \"%s\" answered as \"%s\" for model \"%s\"; if that is the same model, add the"
-                + " name to its option served_as")
-            .formatted(model.gateway().name(), name, model.name());
+        "gateway \"%s\" answered as \"%s\" for model \"%s\"; %s"
+            .formatted(model.gateway().name(), name, model.name(), remark);
     if (!hasWarned) {
       hasWarned = true;
       LOG.warn("A reply is not used: {}", message);

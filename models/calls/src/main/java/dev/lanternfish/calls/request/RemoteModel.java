@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.request;
 
-import dev.lanternfish.gateway.provider.TokenUsage;
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.core.attachment.Medium;
 import dev.lanternfish.core.model.CallSite;
@@ -10,6 +9,7 @@ import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.Providers;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Provider;
+import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

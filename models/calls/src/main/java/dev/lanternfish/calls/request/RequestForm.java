@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.request;
 
-import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Prompt;
 
 /**

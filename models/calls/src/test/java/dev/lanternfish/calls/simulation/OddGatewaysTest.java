@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.simulation;
 
-import dev.lanternfish.core.model.ModelSettings;
 import static dev.lanternfish.calls.simulation.OddReplies.chat;
 import static dev.lanternfish.calls.simulation.OddReplies.pick;
 import static dev.lanternfish.calls.simulation.OddReplies.reply;
@@ -15,6 +14,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -115,7 +115,10 @@ class OddGatewaysTest extends Simulated {
     if (seed % 2 == 0) {
       // A long text whose cut cannot show must not vouch for others of its length.
       gateway.contextTokens = pick(random, List.of(128, 256, 512, 2048));
-      world.job(rows("QUJD".repeat(20_000), 20)).with(run -> run.function = ModelFunction.EMBED).finish();
+      world
+          .job(rows("QUJD".repeat(20_000), 20))
+          .with(run -> run.function = ModelFunction.EMBED)
+          .finish();
     }
     int fitting = (int) gateway.contextTokens * 4 / 20 - 1;
     List<String> texts =
@@ -203,7 +206,9 @@ class OddGatewaysTest extends Simulated {
     notice.put("usage", Map.of("prompt_tokens", 0, "completion_tokens", 0));
     gateway.oddly =
         request ->
-            Service.isBad(request.texts.getFirst()) ? reply(200, notice, false).apply(request) : null;
+            Service.isBad(request.texts.getFirst())
+                ? reply(200, notice, false).apply(request)
+                : null;
 
     world.job(rows("CUTOFF", 10)).finish().assertRight();
     world.job(rows("later", 50)).finish().assertRight();
@@ -212,7 +217,11 @@ class OddGatewaysTest extends Simulated {
   @Test
   void aDeclaredMaxInputBytesEndsTheCheckForCuts() {
     gateway.contextTokens = 600;
-    world.job(List.of(LONG_TEXT.repeat(9))).with(run -> run.maxInputBytes = 99_000).finish().assertRight();
+    world
+        .job(List.of(LONG_TEXT.repeat(9)))
+        .with(run -> run.maxInputBytes = 99_000)
+        .finish()
+        .assertRight();
   }
 
   @ParameterizedTest

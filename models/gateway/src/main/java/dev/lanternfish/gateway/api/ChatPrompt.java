@@ -269,7 +269,8 @@ final class ChatPrompt implements Prompt {
     private final boolean newCapField = dialect.wantsMaxCompletionTokens;
     private final boolean roomToReason = dialect.reasons || namedCap() > 0;
 
-    Sent(ChatApi.Request request, Tier tier, List<byte[]> texts, long inputTokens, boolean isProbe) {
+    Sent(
+        ChatApi.Request request, Tier tier, List<byte[]> texts, long inputTokens, boolean isProbe) {
       this.isProbe = isProbe;
       rows = texts.size();
       thoughtEnd = ThoughtEnd.of(model, question, texts);

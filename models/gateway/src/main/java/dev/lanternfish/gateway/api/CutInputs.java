@@ -1,8 +1,8 @@
 package dev.lanternfish.gateway.api;
 
 import com.google.common.primitives.Ints;
-import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Answer.Reason;
+import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.TokenUsage;
@@ -54,7 +54,8 @@ record CutInputs(int smallestContext, long leastTokens) {
         doesNotCount ? 2L * text.length : usage.inputTokens() * MOST_BYTES_PER_TOKEN);
   }
 
-  private static CutInputs of(Model model, int smallestContext, byte[] instruction, List<byte[]> texts) {
+  private static CutInputs of(
+      Model model, int smallestContext, byte[] instruction, List<byte[]> texts) {
     if (model.maxInputBytes() > 0) {
       return new CutInputs(smallestContext, 0);
     }
@@ -107,7 +108,9 @@ record CutInputs(int smallestContext, long leastTokens) {
     if (answered.results().size() > 1) {
       return new Outcome.BadPack(usage);
     }
-    String message = "the gateway counted only %d tokens of the input; if it cut none, set the model's max_input_bytes".formatted(usage.inputTokens());
+    String message =
+        "the gateway counted only %d tokens of the input; if it cut none, set the model's max_input_bytes"
+            .formatted(usage.inputTokens());
     return answered.with(List.of(new Result.Failure(Reason.INPUT_TOO_LONG, message)), usage);
   }
 }

@@ -31,7 +31,9 @@ final class StoreField {
     turns = hadField ? turns : 0;
   }
 
-  /** Says whether the reply counts. One to an experiment would pass for a sign that rows can work. */
+  /**
+   * Says whether the reply counts. One to an experiment would pass for a sign that rows can work.
+   */
   boolean answered(boolean hadField) {
     if (hadField) {
       taken = true;

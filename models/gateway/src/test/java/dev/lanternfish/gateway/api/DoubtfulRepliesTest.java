@@ -52,7 +52,10 @@ class DoubtfulRepliesTest extends ProviderFixture {
 
   @ParameterizedTest
   @ValueSource(
-      strings = {"Hm. ```{'answer':'a'}``` No. {'answer':'b'}", "{'answer':'b'}, not ```{'answer':'a'}```"})
+      strings = {
+        "Hm. ```{'answer':'a'}``` No. {'answer':'b'}",
+        "{'answer':'b'}, not ```{'answer':'a'}```"
+      })
   void aFencedBlockBesideAnotherObjectIsNoAnswer(String reply) {
     Prompt classify = prompt(ModelFunction.CLASSIFY, "a", "b");
     assertThat(values(classify, answer(classify, ONE, reply))).containsExactly("OFF_SCHEMA");
