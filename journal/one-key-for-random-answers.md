@@ -59,7 +59,11 @@ An unfinished job's scans still number their rows for this, in `EarlierRowKeys`.
 The exception is the join of three tables above, which made no call but kept 9 of its 17 answers. Five views of 0.5.0 over PostgreSQL kept all theirs.
 Of six jobs that 0.5.0 stopped after 60 answers, five bought none again: a scan, an `UPDATE`, groups, and a view's `CREATE` and `REFRESH`. A join bought all 60.
 
-**What stays.** `OldJobs` and `UnlabelledCopies` were on the list of code to delete, but hold no job to a plan. One pins the versions that an old job reads, and the other stops it from ordering an enum wrongly. Without them such a job could fail or give other rows.
+**Views from before 0.4.0** stored their random answers under past statements, and keep them only by keeping their pieces. The first version gave those up, on the wrong guess that no release had kept them across an upgrade.
+0.5.0 did lose those of 0.2.0, but kept those of 0.3.0, and the new build replaced them all. Now such a refresh also plans the query without keys, only to recognise the old pieces, and goes on in pieces while it has any.
+Seven views with random answers of the real 0.3.0 then made no call, with or without 0.5.0 in between. They lose an earlier answer when its source file is rewritten, as in 0.5.0, which also lost the later ones.
+
+**What stays.** `StageKey.IdentityAsPlace` is needed to recognise such pieces. `OldJobs` and `UnlabelledCopies` were on the list of code to delete, but hold no job to a plan. One pins the versions that an old job reads, and the other stops it from ordering an enum wrongly. Without them such a job could fail or give other rows.
 
 ## A generation belongs to one view
 
@@ -77,7 +81,7 @@ CPU seconds of all nodes for one query, in the last three of four alternating ru
 |---|---|---|---|
 | 100,000 calls above a scan | 7.0 to 15.8, in six runs | 8.0 to 13.4 | 10.1 to 13.4 |
 | 10 million rows joined to 1 million, of which 1,000 reach the call | 3.4 to 4.7 | 11.0 to 12.0 | 5.1 to 6.9 |
-| The same over a `UNION ALL` of 20 million rows, with 2,000 calls | 6.4 to 7.2 | 28.3 to 30.1 | 25.0 to 25.4 |
+| The same over a `UNION ALL` of 20 million rows, with 2,000 calls | 6.2 to 7.5 | 28.3 to 30.1 | 9.6 to 11.3 |
 
-The digest and the table of outcomes are lost in the noise of a call, which takes about 100 µs. A row that is dropped after a join costs about 0.2 µs more, and one of a union 0.9 µs, since each gets a SHA-256 digest there.
-Carrying each branch's columns instead would be cheaper for few branches, and was not tried. The pass leaves a query without random calls alone.
+The digest and the table of outcomes are lost in the noise of a call, which takes about 100 µs. A row that is dropped after a join costs about 0.2 µs more.
+A union first gave each row a SHA-256 digest, which took 25.0 to 25.4 s even with the hash. Its branches now share plain columns. The pass leaves a query without random calls alone.

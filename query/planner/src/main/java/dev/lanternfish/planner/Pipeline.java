@@ -199,7 +199,10 @@ record Pipeline(
         whole("CheckRowCounts", CheckRowCounts::apply),
         withOutputs(
             "KeyRandomAnswers",
-            (rel, outputs) -> KeyRandomAnswers.apply(rel, outputs, context.workload().job())),
+            (rel, outputs) ->
+                earlierKeys instanceof EarlierKeys.InPieces(boolean runs) && !runs
+                    ? EarlierKeys.InPieces.withBlankKeys(rel)
+                    : KeyRandomAnswers.apply(rel, outputs, context.workload().job())),
         each("RaiseCostlyExists.laterals", RaiseCostlyExists::laterals),
         withDemand(
             "SubqueryByRow",

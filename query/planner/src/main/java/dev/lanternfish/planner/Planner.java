@@ -208,6 +208,7 @@ public final class Planner {
                 context.workload().job() ? JOB_WORKERS : environment.workers(),
                 context.workload().job(),
                 smallRows,
+                !(earlierKeys instanceof EarlierKeys.InPieces),
                 annotations)
             .plan(rel, outputs, target, readInPart);
     fragments.subList(0, fragments.size() - 1).forEach(PacingChecker::check);

@@ -178,7 +178,7 @@ final class ProxySites {
     Assignment value = Assignment.of("text", text);
     List<Variable> output = List.of(value.variable());
     Rel texts = PushDownFilters.apply(new Rel.Compute(reaching, List.of(value)));
-    return new PhysicalPlanner(estimator, 1, false, 0, new Annotations())
+    return new PhysicalPlanner(estimator, 1, false, 0, true, new Annotations())
         .plan(PruneUnused.apply(texts, output), output, null, false).stream()
             .map(Fragment::root)
             .toList();

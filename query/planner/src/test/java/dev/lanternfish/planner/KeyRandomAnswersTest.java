@@ -52,7 +52,7 @@ class KeyRandomAnswersTest {
           SELECT (SELECT @ FROM teams WHERE team_id = team) FROM tickets; (1 tickets teams)
           SELECT id FROM tickets WHERE EXISTS (SELECT FROM teams WHERE team_id = team AND @ > ''); (1 teams)
           SELECT (SELECT count(*) FROM teams WHERE team_id = team AND @ > '') FROM tickets; (1 tickets teams)
-          SELECT @ FROM (SELECT id FROM tickets UNION ALL SELECT team_id FROM teams) u; (1 origin) (teams 1) (tickets 0)
+          SELECT @ FROM (SELECT id FROM tickets UNION ALL SELECT team_id FROM teams) u; (1 [0|1] [#tickets.file|#teams.file] [tickets.position|teams.position])
           WITH RECURSIVE r (n) AS (SELECT team_id FROM teams UNION ALL SELECT n + 1 FROM r WHERE n < 3) SELECT @ FROM r; (1 origin) (origin 1) (teams 0)
           """)
   void aKeyHasItsCallsNumberAndItsRowsOrigin(String sql, String digests) {
@@ -113,10 +113,16 @@ class KeyRandomAnswersTest {
       if (node instanceof Rel.Scan scan && scan.variables().contains(variable)) {
         return scan.source().name() + "." + variable.name();
       }
+      if (node instanceof Rel.SetOperation union && union.variables().contains(variable)) {
+        return union.branches().stream()
+            .map(branch -> describe(union.columnsOf(branch).get(variable), nodes))
+            .collect(joining("|", "[", "]"));
+      }
       if (node instanceof Rel.Compute compute
-          && Terms.definitions(compute.assignments()).get(variable) instanceof Term.Call call
-          && call.function().equals("text_hash")) {
-        return describe(call, nodes);
+          && variable.name().equals("origin")
+          && variable.type().equals(SqlType.BIGINT)
+          && Terms.definitions(compute.assignments()).get(variable) instanceof Term value) {
+        return describe(value, nodes);
       }
     }
     return variable.name();

@@ -82,7 +82,7 @@ public record Piece(
     return files.stream().mapToLong(Split::rows).sum();
   }
 
-  boolean wasCarriedOver() {
+  public boolean wasCarriedOver() {
     return rowsByNode.isEmpty();
   }
 

@@ -6,14 +6,17 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializerProvider;
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
+import com.fasterxml.jackson.databind.util.StdConverter;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.tables.spi.Split;
@@ -42,6 +45,7 @@ public final class StageKey {
   private static final ObjectMapper ESSENTIALS =
       Json.MAPPER
           .copy()
+          .addMixIn(Scan.class, IdentityAsPlace.class)
           .registerModule(
               new SimpleModule()
                   .addSerializer(Model.class, as(StageKey::identity))
@@ -51,6 +55,26 @@ public final class StageKey {
                           table ->
                               Arrays.asList(table.columns(), table.fieldIds(), table.schemaHash())))
                   .addSerializer(WriteTarget.class, as(WriteTarget::columns)));
+
+  /**
+   * A row's identity is hashed like its place. The two are the same in every file that is older
+   * than identities, so the pieces that read a place from such a file still count.
+   */
+  interface IdentityAsPlace {
+    @JsonSerialize(contentConverter = ToPlace.class)
+    List<Integer> columns();
+  }
+
+  static final class ToPlace extends StdConverter<Integer, Integer> {
+    @Override
+    public Integer convert(Integer column) {
+      return switch (column) {
+        case Scan.FIRST_FILE -> Scan.FILE_PATH;
+        case Scan.FIRST_POSITION -> Scan.ROW_POSITION;
+        default -> column;
+      };
+    }
+  }
 
   private StageKey() {}
 

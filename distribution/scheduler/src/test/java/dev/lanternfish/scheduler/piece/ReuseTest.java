@@ -223,4 +223,15 @@ class ReuseTest {
 
     assertThat(piece.carriedOver().writtenFiles()).containsExactly(file);
   }
+
+  @Test
+  void piecesThatDrewByPlaceServeAPlanThatDrawsByIdentity() {
+    var byPlace = new Scan(TICKETS.source(), List.of(Scan.FILE_PATH), null);
+    var byIdentity = new Scan(TICKETS.source(), List.of(Scan.FIRST_FILE), null);
+
+    assertThat(lineage(byIdentity))
+        .isPresent()
+        .isEqualTo(lineage(byPlace))
+        .isNotEqualTo(lineage(TICKETS));
+  }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
@@ -28,6 +29,7 @@ import dev.lanternfish.planner.subquery.Decorrelate.Form;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
@@ -52,7 +54,7 @@ public final class KeyRandomAnswers {
   /** Whether the keys must hold in later runs too, as in a job or a materialized view. */
   private final boolean lasting;
 
-  /** By a shared query and a reader's arguments. The last column of each is its rows' origin. */
+  /** By a shared query and a reader's arguments. The last columns of each are its rows' origin. */
   private final Map<List<Object>, SharedQuery> sharedQueries = new HashMap<>();
 
   /** By the round of each recursion whose rows are traced, the positions of their origin. */
@@ -284,12 +286,47 @@ public final class KeyRandomAnswers {
       Rel keyed = Rels.mapInputs(union, branch -> key(branch, false, outer).rel());
       return traced ? forThisRun(keyed) : KeyedRelation.of(keyed, List.of());
     }
+    List<KeyedRelation> inputs =
+        Rels.inputs(union).stream().map(input -> key(input, true, outer)).toList();
+    // The branches share columns: the nth value of a type in each one's origin goes in the same.
+    Map<Slot, Variable> origin = new LinkedHashMap<>();
+    List<Map<Slot, Term>> values = new ArrayList<>();
+    for (KeyedRelation input : inputs) {
+      values.add(bySlot(concat(List.of(Terms.bigint(values.size())), input.origin())));
+      values
+          .getLast()
+          .keySet()
+          .forEach(slot -> origin.computeIfAbsent(slot, _ -> new Variable("origin", slot.type)));
+    }
     List<Query> branches = new ArrayList<>();
-    union.branches().forEach(branch -> branches.add(withOrigin(branch, branches.size(), outer)));
-    Variable origin = newOrigin();
+    for (int i = 0; i < inputs.size(); i++) {
+      Map<Slot, Term> own = values.get(i);
+      List<Assignment> columns =
+          origin.keySet().stream()
+              .map(slot -> Assignment.of("origin", own.getOrDefault(slot, Terms.nullOf(slot.type))))
+              .toList();
+      branches.add(
+          new Query(
+              new Rel.Compute(inputs.get(i).rel(), columns),
+              concat(
+                  union.branches().get(i).outputs(),
+                  Lists.transform(columns, Assignment::variable))));
+    }
+    List<Variable> added = List.copyOf(origin.values());
     return KeyedRelation.of(
-        new Rel.SetOperation(union.kind(), branches, plus(union.variables(), origin)),
-        List.of(origin));
+        new Rel.SetOperation(union.kind(), branches, concat(union.variables(), added)), added);
+  }
+
+  private record Slot(SqlType type, long number) {}
+
+  private static Map<Slot, Term> bySlot(List<Term> origin) {
+    Map<Slot, Term> values = new LinkedHashMap<>();
+    for (Term value : origin) {
+      long earlier =
+          values.keySet().stream().filter(slot -> slot.type.equals(value.type())).count();
+      values.put(new Slot(value.type(), earlier), value);
+    }
+    return values;
   }
 
   /** The same query with one more output, a digest of its own number and its row's origin. */
@@ -335,31 +372,33 @@ public final class KeyRandomAnswers {
         origin.stream().map(KeyRandomAnswers::valueOf).toList());
   }
 
-  /** Every shared query gets the column, since a later reader may need it. */
+  /** Every shared query gets the columns of its origin, since a later reader may need them. */
   private KeyedRelation ofReader(Rel.Shared reader, List<OuterRow> outer) {
     List<Object> rows = List.of(reader.query(), reader.arguments());
+    List<Variable> columns = reader.query().columns();
     if (!sharedQueries.containsKey(rows)) {
-      Query query =
-          withOrigin(
-              new Query(Sharing.rowsOf(reader), List.of()),
-              0,
-              reader.arguments().isEmpty() ? List.of() : outer);
+      KeyedRelation keyed =
+          key(Sharing.rowsOf(reader), true, reader.arguments().isEmpty() ? List.of() : outer);
+      List<Assignment> origin =
+          keyed.origin().stream().map(value -> Assignment.of("origin", value)).toList();
+      Rel rel = Rels.compute(keyed.rel(), origin);
       sharedQueries.put(
           rows,
           new SharedQuery(
-              query.rel(),
-              plus(reader.query().columns(), (Variable) query.outputs().getFirst()),
-              List.copyOf(Rels.free(query.rel()))));
+              rel,
+              concat(columns, Lists.transform(origin, Assignment::variable)),
+              List.copyOf(Rels.free(rel))));
     }
     SharedQuery query = requireNonNull(sharedQueries.get(rows));
-    Variable origin = newOrigin();
+    List<Variable> added = query.columns().subList(columns.size(), query.columns().size());
+    List<Variable> origin = added.stream().map(Variable::fresh).toList();
     return KeyedRelation.of(
         new Rel.Shared(
             query,
-            plus(reader.variables(), origin),
-            plus(reader.columns(), query.columns().getLast()),
+            concat(reader.variables(), origin),
+            concat(reader.columns(), added),
             List.copyOf(query.parameters())),
-        List.of(origin));
+        origin);
   }
 
   private static Variable newOrigin() {

@@ -77,8 +77,17 @@ public final class PhysicalPlanner {
   /** That of the recursion whose step is being planned. */
   private @Nullable Rounds rounds;
 
+  /**
+   * @param evensOutScans whether a scan whose splits are uneven may spread its rows before their
+   *     calls
+   */
   public PhysicalPlanner(
-      Estimator estimator, int workers, boolean job, long smallRows, Annotations annotations) {
+      Estimator estimator,
+      int workers,
+      boolean job,
+      long smallRows,
+      boolean evensOutScans,
+      Annotations annotations) {
     this.smallRows = smallRows;
     this.estimator = estimator;
     this.annotations = annotations;
@@ -87,7 +96,7 @@ public final class PhysicalPlanner {
     this.aggregates = new AggregatePlanner(flows);
     this.callPlanner = new CallPlanner(flows);
     this.trials = new TrialPlanner(flows, (rel, needed) -> plan(rel, needed, false));
-    this.callInputs = new CallInputs(flows, estimator, workers, job);
+    this.callInputs = new CallInputs(flows, estimator, evensOutScans ? workers : 1, job);
   }
 
   /**

@@ -27,12 +27,20 @@ public final class Compaction {
   /** OPTIMIZE, and that part of VACUUM. */
   public static void tidy(StatementScope scope, RelationEntry relation, Table table) {
     List<String> untidy = table.untidyFiles();
-
+    ViewFiles.Pieces last =
+        relation
+            .materialized()
+            .map(view -> new ViewFiles(scope.services()).read(view.pieces()))
+            .orElse(ViewFiles.Pieces.NONE);
     if (relation.materialized().isEmpty()) {
       merge(scope, table, untidy);
-    } else {
+    } else if (!last.holdRandomAnswers()) {
       // A refresh in pieces keeps rows by their files, and computes those of a merged file again.
       mergeTraced(scope, table, untidy);
+    } else if (!untidy.isEmpty()) {
+      scope.remark(
+          "the files of \"%s\" stay apart, so that its next refresh keeps any random answers in them"
+              .formatted(relation.name()));
     }
   }
 

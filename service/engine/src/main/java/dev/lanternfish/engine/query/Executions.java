@@ -15,6 +15,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.planner.keys.EarlierKeys;
 import dev.lanternfish.scheduler.CoordinatorRows;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.Submitter;
@@ -66,20 +67,26 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
   }
 
   PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {
+    EarlierKeys keys =
+        scope.refresh() instanceof Refresh refresh
+            ? refresh.earlierKeys()
+            : new EarlierAnswers(scope).ofJob();
+    PlannedQuery plan = planWith(keys, query, target, rowLimit);
+    scope.tracked().planned(plan);
+    return plan;
+  }
+
+  /** The statement's record does not note this plan. */
+  PlannedQuery planWith(
+      @Nullable EarlierKeys keys, Query query, @Nullable WriteTarget target, long rowLimit) {
     long smallRows = Long.parseLong(scope.caller().settings().get(Setting.SMALL_TABLE_ROWS));
     try (var _ = scope.tracked().cancellation()) {
-      PlannedQuery plan =
-          scope
-              .services()
-              .planner()
-              .withSmallTables(smallRows)
-              .withEarlierKeys(
-                  scope.refresh() instanceof Refresh refresh
-                      ? refresh.earlierKeys()
-                      : new EarlierAnswers(scope).ofJob())
-              .plan(query, scope.context(), target, rowLimit);
-      scope.tracked().planned(plan);
-      return plan;
+      return scope
+          .services()
+          .planner()
+          .withSmallTables(smallRows)
+          .withEarlierKeys(keys)
+          .plan(query, scope.context(), target, rowLimit);
     }
   }
 

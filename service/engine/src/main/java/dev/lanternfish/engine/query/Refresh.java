@@ -75,6 +75,9 @@ public final class Refresh implements Submitter, CarryOver {
 
   private final Supplier<Optional<RowRefresh>> byRows;
 
+  /** That which earlier releases gave the query's pieces. */
+  private final Supplier<Optional<String>> lineageWithoutKeys;
+
   private @Nullable RowRefresh running;
   private String madeLineage = "";
   private List<Piece> made = List.of();
@@ -140,7 +143,41 @@ public final class Refresh implements Submitter, CarryOver {
                     ? Optional.empty()
                     : Optional.ofNullable(
                         new EarlierAnswers(scope).ofView(view, table, bound.query())));
-    byRows = Suppliers.memoize(() -> RowRefresh.of(scope, table, bound.query()));
+    byRows =
+        Suppliers.memoize(
+            () ->
+                mustKeepItsFiles() ? Optional.empty() : RowRefresh.of(scope, table, bound.query()));
+    lineageWithoutKeys =
+        Suppliers.memoize(
+            () ->
+                lineageOf(
+                    new Executions(scope)
+                        .planWith(
+                            new EarlierKeys.InPieces(false),
+                            bound.query(),
+                            table.writeTarget(),
+                            Long.MAX_VALUE)
+                        .plan()));
+  }
+
+  /** See {@link ViewFiles.Pieces#repeatable}. */
+  private boolean hasAnswersOnlyInPieces() {
+    return view.earlierKeys() == null
+        && last.get().holdRandomAnswers()
+        && EarlierAnswers.takesRandomAnswer(bound.query());
+  }
+
+  /**
+   * A change from pieces to rows rewrites every file. Random answers that last only as long as
+   * their pieces would all be bought again, in this view or in one that reads it.
+   */
+  private boolean mustKeepItsFiles() {
+    return hasAnswersOnlyInPieces()
+        || (!last.get().pieces().isEmpty()
+            && scope.catalog().dependents(entry).stream()
+                .flatMap(reader -> reader.materialized().stream())
+                .map(reader -> files.read(reader.pieces()))
+                .anyMatch(ViewFiles.Pieces::holdRandomAnswers));
   }
 
   /** Returns how many rows the view then has. */
@@ -158,8 +195,11 @@ public final class Refresh implements Submitter, CarryOver {
       keepOnly(List.of());
     }
     List<CallSite> sites = withData ? plan().plan().callSites() : List.of();
+    boolean repeatable =
+        !(hasAnswersOnlyInPieces() && made.stream().anyMatch(Piece::wasCarriedOver));
     var pieces =
-        new ViewFiles.Pieces(madeLineage, inPieces ? made : List.of(), decisions().toKeep(), state);
+        new ViewFiles.Pieces(
+            madeLineage, inPieces ? made : List.of(), repeatable, decisions().toKeep(), state);
 
     var refreshed =
         new RelationEntry.Stored(
@@ -167,7 +207,9 @@ public final class Refresh implements Submitter, CarryOver {
                 files.write(pieces),
                 withData,
                 scope.context().asker(),
-                ViewReuse.of(bound.query(), sites, state != null),
+                repeatable
+                    ? ViewReuse.of(bound.query(), sites, state != null)
+                    : RelationEntry.AnswerReuse.NOT_PROVED,
                 earlierKeys.get().orElse(view.earlierKeys())));
     scope.changeRelation(
         entry,
@@ -322,7 +364,9 @@ public final class Refresh implements Submitter, CarryOver {
   }
 
   @Nullable EarlierKeys earlierKeys() {
-    return earlierKeys.get().map(EarlierAnswers::forPlanner).orElse(null);
+    return hasAnswersOnlyInPieces()
+        ? new EarlierKeys.InPieces(true)
+        : earlierKeys.get().map(EarlierAnswers::forPlanner).orElse(null);
   }
 
   RelationEntry entry() {
@@ -374,8 +418,12 @@ public final class Refresh implements Submitter, CarryOver {
   /** Pieces with failed rows are done again, which tries those rows again. */
   @Override
   public List<Piece> earlier(String lineage) {
+    String before = last.get().lineage();
+    boolean continues =
+        before.equals(lineage)
+            || (hasAnswersOnlyInPieces() && lineageWithoutKeys.get().equals(Optional.of(before)));
     return last.get().pieces().stream()
-        .filter(piece -> last.get().lineage().equals(lineage) && piece.failedRows().isEmpty())
+        .filter(piece -> continues && piece.failedRows().isEmpty())
         .filter(piece -> !piece.metTimeWord())
         .filter(
             piece ->

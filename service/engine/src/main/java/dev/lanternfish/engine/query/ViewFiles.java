@@ -2,7 +2,6 @@ package dev.lanternfish.engine.query;
 
 import static java.util.stream.Collectors.toSet;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -39,16 +38,23 @@ public final class ViewFiles {
   /**
    * The pieces of the last refresh.
    *
+   * @param repeatable false if some of them may have random answers of a view from before format 3.
+   *     Those were stored under past statements, so only the pieces keep them.
    * @param decisions as in {@link dev.lanternfish.engine.prepare.ViewDecisions}
    * @param byRows in place of pieces, what a refresh by rows or groups left
    */
-  @JsonIgnoreProperties("repeatable")
   record Pieces(
       String lineage,
       List<Piece> pieces,
+      boolean repeatable,
       @JsonSetter(nulls = Nulls.AS_EMPTY) Map<String, JsonNode> decisions,
       RowRefresh.@Nullable State byRows) {
-    static final Pieces NONE = new Pieces("", List.of(), Map.of(), null);
+    static final Pieces NONE = new Pieces("", List.of(), true, Map.of(), null);
+
+    /** Whether they may have answers that computing them again would replace. */
+    boolean holdRandomAnswers() {
+      return !repeatable && !pieces.isEmpty();
+    }
   }
 
   private final Catalog log;

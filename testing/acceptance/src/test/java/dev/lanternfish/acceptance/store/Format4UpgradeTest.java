@@ -3,9 +3,14 @@ package dev.lanternfish.acceptance.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.FakeModelClient;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.ObjectStores;
+import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.Change;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -48,6 +53,29 @@ class Format4UpgradeTest extends Format3UpgradeTest {
         assertThat(sql.rows(rows)).containsAll(before).hasSize(before.size() + newRows);
         assertThat(gatewayOf(each).stats().tag(view).rowsAnswered - bought).isEqualTo(newRows);
       }
+    }
+    assertAnswersWereCopied(view);
+  }
+
+  /** With no note of its earlier keys, a view can find its answers only under today's. */
+  private void assertAnswersWereCopied(String view) throws Exception {
+    String key = "relation/public/" + view;
+    try (ObjectStore store = ObjectStores.open(OldStore.LOCATION, minio.settings());
+        Sql sql = connect("admin")) {
+      new Catalog(store)
+          .commit(
+              catalog -> {
+                ObjectNode entry = catalog.get(key, ObjectNode.class).orElseThrow().deepCopy();
+                assertThat(entry.withObject("/body/view").remove("earlierKeys")).isNotNull();
+                return Change.NONE.put(key, entry);
+              });
+      long bought = gateway.client().stats().tag(view).rowsAnswered;
+
+      sql.run(
+          "REFRESH MATERIALIZED VIEW %1$s WITH NO DATA; REFRESH MATERIALIZED VIEW %1$s"
+              .formatted(view));
+
+      assertThat(gateway.client().stats().tag(view).rowsAnswered).isEqualTo(bought);
     }
   }
 

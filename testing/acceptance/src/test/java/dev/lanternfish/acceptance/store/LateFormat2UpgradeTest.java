@@ -1,6 +1,7 @@
 package dev.lanternfish.acceptance.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.lanternfish.cli.demo.Sql;
 import java.util.Map;
@@ -11,6 +12,21 @@ class LateFormat2UpgradeTest extends Format2UpgradeTest {
   @Override
   String archives() {
     return "ab2ea7d3";
+  }
+
+  @Test
+  void aViewFromBeforeFormat3KeepsTheRandomAnswersInItsPieces() throws Exception {
+    assumeTrue(archives().equals("ab2ea7d3"), "later releases key their views' answers by row");
+    try (Sql sql = connect("admin")) {
+      // As in the session that made the view.
+      sql.run("SET model_hedging = off; SET timezone = 'UTC'");
+      sql.run("REFRESH MATERIALIZED VIEW greetings");
+      sql.run("OPTIMIZE greetings");
+      sql.run("REFRESH MATERIALIZED VIEW greetings");
+
+      assertThat(sql.rows("SELECT * FROM greetings ORDER BY id")).isEqualTo(summaries("greeting"));
+      assertThat(gateway.client().stats().tag("greeting").rowsAnswered).isEqualTo(20);
+    }
   }
 
   @Test
