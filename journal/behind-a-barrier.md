@@ -23,10 +23,19 @@ A view over a hiding view used to be a barrier too. The rule would then have ref
 | Wrap each expression behind the barrier | It misses scans and aggregates, and a wrapped condition is no join key and skips no files. Not built |
 | **Drop the message of any error in such a statement, but for a few kinds** | Chosen. The reader's own division by zero loses its words too, and keeps the name of its SQLSTATE |
 
-Even a bare SQLSTATE is a signal, if a comparison can spare it ([Z5302](bugs/Z5302-spared-error-tells-a-hidden-value.md)). So comparisons stay outside a view whose conditions fail on ordinary data: casts from text, divisions, roots, logarithms and look-ups.
+Even a bare SQLSTATE is a signal, if a comparison can spare it ([Z5302](bugs/Z5302-spared-error-tells-a-hidden-value.md)). So comparisons stay outside a view that can fail.
 The first fix only kept the planner from moving them. The generated test then failed on a join, whose keys reach the scan while it runs. A top-k's bound takes the same way, so both now stop at a `Barrier` node.
 
-Sealing every view with a term that is not proved safe would close overflows and bad patterns too. But that is almost any view with arithmetic or a function, and `WHERE id = 3` would read the whole table. What is left needs a view that fails for its owner too, and the manual says so.
+That fix listed what fails on ordinary data, to keep file skipping for views with arithmetic. It left overflows and bad patterns as a stated limit, which was a leak ([Z5306](bugs/Z5306-unlisted-error-tells-a-hidden-value.md)). `SafeRows` now lists what cannot fail, for nodes as well as terms.
+
+| case | verdict |
+|---|---|
+| The planner's `Terms.cannotFail` alone | Sound, but it lacks LIKE and the cast that `current_user` needs, and knows nothing of scans, aggregates or scalar subqueries. `SafeRows` builds on it |
+| Exempt constants, and terms over the catalogs | Dropped. In `shown OR 1 / 0 = 1`, the constant fails for just the hidden rows. Constants that succeed are folded by then |
+| Check only what stands below a condition | Dropped. A reader's test of a computed column can be moved below the view's join |
+| A date or timestamp compared with `now()` | The cast overflows after the year 294,000. The condition is too common to seal, so `FarDates` answers for such values without the cast |
+| Files and other engines' tables | Sealed, since reading a text that is not UTF-8 fails. It costs their readers all file skipping. A scan that reports a bad value only for rows that the view keeps would win it back. Not built |
+| A subquery in the select list | It stands above the barrier, but reads rows of its own. If those can fail it, that column gets a sealed barrier too |
 
 ## Progress and time
 Progress was a share of all rows, hidden ones included ([Z5303](bugs/Z5303-progress-tells-hidden-ranges.md)). It is no longer shown. Setting it to 0 inside the engine would have been simpler, but a job's setbacks and the alert for stalls go by it.

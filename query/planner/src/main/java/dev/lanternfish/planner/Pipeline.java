@@ -155,7 +155,7 @@ record Pipeline(
 
   private List<Pass> normalize() {
     return List.of(
-        whole("SecretViews", SecretViews::apply),
+        whole("SecretViews", rel -> SecretViews.apply(rel, new FoldConstants(context))),
         whole("SortWindowTexts", SortWindowTexts::apply),
         each("DrawForEachRun", DrawForEachRun::apply),
         whole("ExpandWith", ExpandWith::apply),

@@ -268,7 +268,8 @@ public final class Terms {
                     && code.startsWith("22")));
   }
 
-  static boolean isSafeOperation(Term term) {
+  /** As {@link #cannotFail}, but it leaves out the arguments. */
+  public static boolean isSafeOperation(Term term) {
     return switch (term) {
       case Variable _, Term.Literal _ -> true;
       case Term.Call call ->

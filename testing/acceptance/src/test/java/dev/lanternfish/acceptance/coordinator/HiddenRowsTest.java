@@ -261,6 +261,18 @@ class HiddenRowsTest {
           42P01; SELECT id, pay FROM broken WHERE word = 'ana' OR has_table_privilege(word, 'select')
           22P02; SELECT id, pay FROM (SELECT *, nullif(word, 'ana')::int AS n FROM broken) b WHERE n IS NULL
           22012; SELECT id, pay FROM broken JOIN allowed ON 1 / (word = 'ana')::int = length(region) - 1
+          22003; SELECT id, pay FROM broken WHERE 2147483646 + length(word) % 3 * (word <> 'ana')::int > 0
+          22003; SELECT id, pay FROM broken WHERE (CASE word WHEN 'ana' THEN id ELSE 99999 END)::smallint = 1
+          22011; SELECT id, pay FROM broken WHERE substring(word, 1, length(word) - 3) = ''
+          2201B; SELECT id, pay FROM broken WHERE 'ana' ~ replace(word, 'x', '(')
+          22025; SELECT id, pay FROM broken WHERE 'ana' LIKE CASE word WHEN 'ana' THEN word ELSE 'a\\' END
+          22025; SELECT id, pay FROM broken WHERE word = 'ana' OR word LIKE 'x\\'
+          22008; SELECT id, pay FROM broken WHERE make_date(2020, 13 - length(word) / 3, 1) < current_date
+          22012; SELECT id, pay FROM broken WHERE word = 'ana' OR id % 0 = 1
+          21000; SELECT id, pay FROM broken WHERE (SELECT n FROM own WHERE n <= id) = 1
+          22023; SELECT id, pay FROM broken, generate_series(1, 1, CASE word WHEN 'ana' THEN 1 ELSE 0 END) n
+          22003; SELECT id, pay FROM broken, (VALUES (1), (2)) v (n) GROUP BY id, pay HAVING sum(CASE word WHEN 'ana' THEN 1 ELSE 1e308::float8 END) < 9
+          22014; SELECT id, pay FROM (SELECT *, ntile(CASE word WHEN 'ana' THEN 1 ELSE 0 END) OVER (PARTITION BY pay) FROM broken) b WHERE ntile = 1
           """)
   void anErrorTellsNothingOfAHiddenRow(String state, String view) throws Exception {
     ana.run("RESET ALL; SET progress_interval = 0");
@@ -274,6 +286,26 @@ class HiddenRowsTest {
       }
     }
     assertFails(admin, "TABLE lent", state).hasMessageNotContaining("withheld");
+  }
+
+  /** The reader aims a column that the view computes at a row that would overflow it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, pay, id * 2000000000 AS big FROM broken JOIN (VALUES ('ana'), ('bo')) v (word) USING (word)",
+        "SELECT id, pay, id * 2000000000 AS big FROM broken JOIN (VALUES ('ana'), ('bo')) v (word) USING (word) ORDER BY big",
+        "SELECT DISTINCT id, pay, id * 2000000000 AS big FROM broken WHERE word IN (VALUES ('ana'), ('bo'))",
+        "SELECT n AS pay, (SELECT max(id * 2000000000) FROM broken WHERE pay = n) AS big FROM own WHERE n < 99",
+        "SELECT n AS pay, (SELECT id FROM broken WHERE pay = n AND id * 2000000000 > 0) AS big FROM own WHERE n < 99",
+        "SELECT n AS pay, (n IN (SELECT pay FROM broken WHERE id * 2000000000 > 0))::int AS big FROM own WHERE n < 99",
+        "SELECT n AS pay, (EXISTS (SELECT FROM broken WHERE pay = n AND id * 2000000000 > 0))::int AS big FROM own WHERE n < 99"
+      })
+  void aComputedColumnTellsNothingOfAHiddenRow(String view) throws Exception {
+    ana.run("RESET ALL; SET progress_interval = 0");
+    for (String guess : List.of("= 200", "IN (50, 200)", "< 150")) {
+      assertThat(sameInAllWorlds(view, "SELECT big FROM lent WHERE pay " + guess + " AND big > 0"))
+          .doesNotContain("error 42");
+    }
   }
 
   @Test

@@ -178,6 +178,8 @@ class ViewBarrierTest {
     admin.run(
         "CREATE VIEW filed AS SELECT id FROM read_json('%s/*.json') WHERE id = 1; GRANT SELECT ON filed TO ana"
             .formatted(folder));
+    assertThat(lines(ana, "EXPLAIN SELECT * FROM filed WHERE id > 0"))
+        .containsSubsequence("Filter id > 0", "Barrier", "Scan");
     Files.writeString(folder.resolve("dismissed.json"), "{\"id\": nobody\n");
 
     SQLException named = catchThrowableOfType(SQLException.class, () -> admin.run("TABLE filed"));
@@ -198,13 +200,60 @@ class ViewBarrierTest {
         """
         CREATE ROLE eu; CREATE ROLE us; GRANT eu TO ana;
         CREATE VIEW looked_up AS SELECT id FROM salaries WHERE pg_has_role(region, 'member');
-        CREATE VIEW listed AS SELECT id FROM salaries WHERE region IN (SELECT rolname FROM pg_roles WHERE pg_has_role(oid, 'member'));
+        CREATE VIEW listed AS SELECT id FROM salaries WHERE region IN (SELECT name FROM system.privileges WHERE kind = 'role' AND role_name = current_user);
         GRANT SELECT ON looked_up, listed TO ana""");
     assertThat(ana.rows("TABLE listed")).hasSize(4).hasSameElementsAs(ana.rows("TABLE looked_up"));
     assertThat(lines(ana, "EXPLAIN SELECT * FROM looked_up WHERE id = 2"))
         .containsSubsequence("Filter id = 2", "Barrier", "Scan salaries");
     assertThat(lines(ana, "EXPLAIN SELECT * FROM listed WHERE id = 2"))
         .containsPattern("Filter id = 2\\s+Scan salaries");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "salaries WHERE pay BETWEEN 1 AND 2.5 OR NOT (region IN ('us', 'ca') OR name IS NULL)",
+        "salaries WHERE name LIKE 'person%' AND name NOT ILIKE '%\\_x' AND region::varchar LIKE 'e_'",
+        "salaries WHERE lower(name) = current_user OR region = ANY (ARRAY['eu', session_user])",
+        "salaries WHERE coalesce(nullif(region, ''), 'eu') = 'eu' AND length(name) > 2 AND (pay > 0) IS TRUE",
+        "salaries JOIN grants USING (region) WHERE since > now() - interval '1 day'",
+        "salaries JOIN grants USING (region) WHERE day >= current_date - 7 AND day < now()",
+        "salaries WHERE region IN (SELECT region FROM grants WHERE who = current_user)",
+        "salaries WHERE region NOT IN (SELECT region FROM grants WHERE who <> current_user)",
+        "salaries s WHERE EXISTS (SELECT 1 FROM grants g WHERE g.region = s.region AND who = current_user)",
+        "salaries JOIN grants USING (region) WHERE local > now() - interval '1 day'",
+        "salaries WHERE region = (SELECT max(region) FROM grants)",
+        "salaries GROUP BY id HAVING count(*) > 0 AND sum(pay) > 0 AND avg(pay) > 0",
+        "(SELECT *, row_number() OVER (PARTITION BY id ORDER BY pay) AS n FROM salaries) s WHERE n = 1"
+      })
+  void comparisonsReachTheScanOfAnOrdinaryView(String rows) throws Exception {
+    admin.run(
+        """
+        CREATE TABLE IF NOT EXISTS grants AS
+        SELECT 'ana'::varchar(20) AS who, 'eu' AS region, now() AS since, current_date AS day, localtimestamp AS local;
+        CREATE OR REPLACE VIEW ordinary AS
+        SELECT id, id * 2 AS twice, (SELECT since FROM grants WHERE who = current_user) FROM %s;
+        GRANT SELECT ON ordinary TO ana"""
+            .formatted(rows));
+    assertThat(lines(ana, "EXPLAIN SELECT * FROM ordinary WHERE id = 2"))
+        .containsPattern("Filter .*id = 2.*\\s+Scan salaries");
+    assertThat(ana.rows("SELECT twice FROM ordinary WHERE id = 2")).containsExactly(List.of("4"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"=", "<>", "<", "<=", ">", ">="})
+  void aDateThatNoTimestampHoldsIsComparedWithoutFailing(String operator) throws Exception {
+    String view =
+        "SELECT id, 1 AS side FROM days WHERE day %1$s '2020-01-02'::timestamptz UNION ALL SELECT id, 2 FROM days WHERE '2020-01-02'::timestamptz %1$s day"
+            .formatted(operator);
+    admin.run(
+        """
+        CREATE TABLE IF NOT EXISTS days AS SELECT id, day::date FROM unnest(
+          ARRAY['2020-01-01', '2020-01-02', '2020-01-03', '999999-01-01', 'infinity', '-infinity', NULL]) WITH ORDINALITY d (day, id);
+        CREATE OR REPLACE VIEW dated AS %s; GRANT SELECT ON dated TO ana"""
+            .formatted(view));
+    assertThat(ana.rows("TABLE dated"))
+        .containsExactlyInAnyOrderElementsOf(admin.rows(view.replace("timestamptz", "date")));
   }
 
   private static String lines(Sql sql, String explain) throws Exception {
