@@ -34,11 +34,13 @@ final class ExpectedColumns {
   private final List<String> newFolders = new ArrayList<>();
   private final Set<String> familiar = new HashSet<>();
   private final Set<String> unconfirmed = new HashSet<>();
+  private final List<String> optional;
 
   /** The scan must be a statement's only one of its source, so that it has all that is read. */
   ExpectedColumns(Scan scan, ScanSource.File file) {
     var source = (ScanSource.Files) scan.source();
     TextOptions options = FileColumns.options(source);
+    optional = options.foldedNames(OPTIONAL);
     if (!options.flag("only_new", false) || options.flag(UNION_BY_NAME, false)) {
       return;
     }
@@ -124,7 +126,7 @@ final class ExpectedColumns {
                 added
                     .map("which the statement reads, and has the new column \"%s\""::formatted)
                     .orElse("which the statement reads, and no file has had since the upgrade"),
-                missing.stream().map(ExpectedColumns::listed).collect(joining(", ")),
+                Stream.concat(optional.stream(), missing.stream()).map(ExpectedColumns::listed).collect(joining(", ")),
                 advice));
   }
 

@@ -12,6 +12,7 @@ import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.ScanSource.Files.Note;
+import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.Loss;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
@@ -139,7 +140,8 @@ public final class FileColumns {
     Map<String, String> names = addNotSeen(format);
     // Today's files of a load may lack a key that others have.
     if (!isLoad) {
-      var _ = options.listed("text_columns", List.copyOf(guessed));
+      String folded = Line.name(options.text("text_columns", ""));
+      var _ = options.with("text_columns", folded).listed("text_columns", List.copyOf(guessed));
     }
     Map<String, String> values = new HashMap<>(options.values());
     values.put(ZONE, options.zone().getId());
@@ -200,7 +202,7 @@ public final class FileColumns {
         }
       }
     }
-    others.addAll(options.names(ExpectedColumns.OPTIONAL));
+    others.addAll(options.foldedNames(ExpectedColumns.OPTIONAL));
     others.removeAll(types.keySet());
     for (String written : others) {
       if (known.get(written).inPath()) {

@@ -51,18 +51,23 @@ public final class FileListing implements Scanner {
     return source.options().containsKey(LISTED);
   }
 
-  /** The positions of the columns that the paths give, even if the files repeat them. */
+  /**
+   * The positions of the columns that the paths give, even if the files repeat them. A folder such
+   * as {@code day=unknown} among dates does not change that, and is NULL in the listing.
+   */
   public static Set<Integer> pathColumns(ScanSource.Files source) {
     TextOptions options = FileColumns.options(source);
     Map<String, Set<String>> folders =
         PathColumns.ofFolders(source.name(), source.files(), options);
     List<Column> written = FileNaming.written(source);
+    KnownColumns known = KnownColumns.before(source).orElse(KnownColumns.NONE);
     return IntStream.range(0, written.size())
         .filter(
             i ->
                 source.has(Note.IN_PATH, source.columns().get(i))
                     || (folders.get(written.get(i).name()) instanceof Set<String> values
-                        && PathColumns.allFit(written.get(i), values, options)))
+                        && (known.get(source.columns().get(i).name()).inPath()
+ || PathColumns.mayGive(written.get(i), values, options))))
         .boxed()
         .collect(toSet());
   }
@@ -84,6 +89,9 @@ public final class FileListing implements Scanner {
   @Override
   public PageSource open(Scan scan, Split split) {
     Map<Integer, Channel.Constant> values = PathColumns.values(scan, split.file(), _ -> true);
+    scan.columns().stream()
+        .filter(i -> i >= 0 && !values.containsKey(i))
+        .forEach(i -> PathColumns.requireNotHidden((ScanSource.Files) scan.source(), i, split.file()));
     List<@Nullable Object> row = new ArrayList<>();
     scan.columns()
         .forEach(

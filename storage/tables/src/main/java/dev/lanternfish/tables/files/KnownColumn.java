@@ -8,7 +8,7 @@ import dev.lanternfish.core.type.SqlType;
  * @param written its name in the files, which may be too long for SQL
  * @param guessed its type in CSV, JSON and folders' names
  * @param declared its type in Parquet. It is kept apart, since a guess says nothing about a schema.
- * @param inPath whether folders' names gave it last
+ * @param inPath whether folders' names gave it last, even if the rows repeated it
  * @param inherited whether only releases before 0.6.0 have seen it, which let some renames through
  */
 public record KnownColumn(

@@ -42,6 +42,7 @@ public record KnownColumns(
   public List<KnownColumn> changedBy(ScanSource.Files source) {
     boolean addsFilename = FileColumns.options(source).flag(PathColumns.FILENAME, false);
     Map<String, String> longNames = FileNaming.longNames(source);
+    Set<Integer> inPath = FileListing.pathColumns(source);
     List<KnownColumn> changed = new ArrayList<>();
     for (Column column : source.files().isEmpty() ? List.<Column>of() : source.columns()) {
       String name = column.name();
@@ -58,7 +59,7 @@ public record KnownColumns(
               longNames.getOrDefault(name, name),
               isDeclared ? get(name).guessed() : type,
               isDeclared ? type : get(name).declared(),
-              source.has(Note.IN_PATH, column),
+              inPath.contains(source.columns().indexOf(column)),
               false);
       if (!now.equals(byName.get(name))) {
         changed.add(now);

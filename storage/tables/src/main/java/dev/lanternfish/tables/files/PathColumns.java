@@ -151,10 +151,31 @@ final class PathColumns {
     return values;
   }
 
-  /** Whether these folders give values to a column that the files have too. */
-  static boolean allFit(Column column, Set<String> folders, TextOptions options) {
+  /** Whether any of these folders can give its value to a column that the files have too. */
+  static boolean mayGive(Column column, Set<String> folders, TextOptions options) {
     return !column.type().equals(SqlType.JSONB)
-        && folders.stream().allMatch(written -> fits(column, written, options));
+        && (folders.isEmpty() || folders.stream().anyMatch(written -> fits(column, written, options)));
+  }
+
+  /**
+   * For a column that a file's path gives no value. Fails if its folder is like those of earlier
+   * loads, since the file would wait for as long as another's own column changes the type.
+   */
+  static void requireNotHidden(ScanSource.Files source, int position, ScanSource.File file) {
+    String name = FileNaming.written(source).get(position).name();
+    if (!(folders(file.uri()).get(name) instanceof String written)) {
+      return;
+    }
+    Column column = source.columns().get(position);
+    KnownColumn before = KnownColumns.before(source).orElse(KnownColumns.NONE).get(column.name());
+    if (before.inPath()
+        && !before.guessed().equals(SqlType.UNKNOWN)
+        && fits(new Column(name, before.guessed()), written, FileColumns.options(source))) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "a new file has its own column \"%s\" of type %s, which hides the folders of that name; mend that file, or choose the files by filename"
+              .formatted(name, column.type()));
+    }
   }
 
   /** A folder such as day=05 may only share its name with the files' own column of dates. */

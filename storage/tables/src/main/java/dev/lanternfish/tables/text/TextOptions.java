@@ -113,13 +113,17 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
     return positions;
   }
 
-  /** Whether such a list has this column, whichever others it names. */
+  /** Whether such a list has this column of a file, whichever others it names. */
   public boolean lists(String name, String column) {
-    return text(name, "").equals("*") || names(name).contains(column);
+    return text(name, "").equals("*") || foldedNames(name).contains(column);
   }
 
-  /** The names that such a list spells out. */
-  public List<String> names(String option) {
+  /** The names that such a list spells out, folded as those in files are. */
+  public List<String> foldedNames(String option) {
+    return names(option).stream().map(Line::name).toList();
+  }
+
+  private List<String> names(String option) {
     String list = text(option, "");
     return LISTED_NAME
         .matcher(list.equals("*") ? "" : list)

@@ -359,6 +359,75 @@ class FileColumnsTest {
     sql.run(load.replace("optional_columns", "union_by_name => true, optional_columns"));
   }
 
+  /** Each run asks for one day, while folders of any day, or of none, arrive in any order. */
+  @ParameterizedTest
+  @CsvSource({"json, 1", "json, 2", "csv, 3", "csv, 4"})
+  void anOddFolderDoesNotTurnTheChoiceOfFilesIntoATestOfRows(String format, int seed)
+      throws Exception {
+    var random = new Random(seed);
+    String row = format.equals("json") ? "{'id': %d, 'day': '%s'}" : "id,day~%d,%s";
+    String load = over("INSERT INTO t (id) SELECT id FROM @", format, ONLY_NEW);
+    Map<Integer, String> waiting = new TreeMap<>();
+    for (int id = 0; id < 12; id++) {
+      String day = id % 3 == 1 ? "" : "2026-01-0" + (1 + random.nextInt(3));
+      arrive("day=%s/%d".formatted(day.isEmpty() ? "unknown" : day, id), row.formatted(id, day));
+      waiting.put(id, day);
+      String asked = id == 0 ? day : "2026-01-0" + (1 + random.nextInt(3));
+      sql.run(load + " WHERE day = '%s'".formatted(asked));
+      waiting.values().removeIf(asked::equals);
+      assertThat(sql.number("SELECT count(*) FROM t")).isEqualTo(id + 1 - waiting.size());
+    }
+    sql.run(load);
+    assertThat(stored("id")).isEqualTo("0 1 2 3 4 5 6 7 8 9 10 11");
+  }
+
+  @Test
+  void aStrayFileWaitsAlsoIfEarlierRowsRepeatedTheirFolder() throws Exception {
+    String load = over("INSERT INTO t (id) SELECT id FROM @", "json", ONLY_NEW);
+    arrive("day=1/a", "{'id': 1, 'day': 1}");
+    sql.run(load + " WHERE day < 5");
+    arrive("b", "{'id': 2}");
+    sql.run(load + " WHERE day < 5");
+    assertThat(stored("id")).isEqualTo("1");
+    sql.run(load);
+    assertThat(stored("id")).isEqualTo("1 2");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"5", "{'n': 5}"})
+  void aFilesOwnColumnDoesNotHideTheFoldersThatChoose(String own) throws Exception {
+    String load = over("INSERT INTO t (id) SELECT id FROM @", "json", ONLY_NEW);
+    arrive("shop=a/day=2026-01-01/a", "{'id': 1}");
+    sql.run(load);
+    arrive("shop=a/day=2026-01-02/a", "{'id': 2, 'day': %s}".formatted(own));
+    arrive("shop=a/day=2026-01-03/a", "{'id': 3}");
+    assertFails(sql, load + " WHERE day::text = '2026-01-03'", "42804")
+        .hasMessageContainingAll("\"day\"", "filename");
+    sql.run(load + " WHERE shop = 'a'");
+    assertThat(stored("id")).isEqualTo("1 2 3");
+  }
+
+  @Test
+  void optionsMayNameColumnsAsTheHeaderWritesThem() throws Exception {
+    String options = ONLY_NEW + ", text_columns => 'Body', optional_columns => 'Subject, Due'";
+    String load = over("INSERT INTO t SELECT id, subject, body, due FROM @", "csv", options);
+    arrive("1", "ID,Subject,Body~1,a,TRUE");
+    sql.run(load);
+    arrive("2", "ID,Body,Team~2,False,x");
+    sql.run(load);
+    assertThat(stored("body")).isEqualTo("TRUE False");
+    assertThat(sql.rows(over("SELECT body FROM @ WHERE id = 1", "csv", ", union_by_name => true, text_columns => 'Body'")))
+        .containsExactly(List.of("TRUE"));
+  }
+
+  @Test
+  void theAdviceKeepsTheColumnsThatAreOptionalAlready() throws Exception {
+    arrive("1", "{'id': 1, 'subject': 'a'}~{'id': 2, 'body': 'b'}");
+    String options = ONLY_NEW + ", optional_columns => 'body'";
+    assertFails(sql, over("INSERT INTO t SELECT * FROM @", "json", options), "22P04")
+        .hasMessageContaining("optional_columns => 'body, subject'");
+  }
+
   @Test
   void aFileThatWaitsDoesNotMakeItsNamesFamiliar() throws Exception {
     String load = over("INSERT INTO t SELECT id, body FROM @ WHERE day < ", "json", ONLY_NEW);
