@@ -126,7 +126,9 @@ final class ExpectedColumns {
                 added
                     .map("which the statement reads, and has the new column \"%s\""::formatted)
                     .orElse("which the statement reads, and no file has had since the upgrade"),
-                Stream.concat(optional.stream(), missing.stream()).map(ExpectedColumns::listed).collect(joining(", ")),
+                Stream.concat(optional.stream(), missing.stream())
+                    .map(ExpectedColumns::listed)
+                    .collect(joining(", ")),
                 advice));
   }
 

@@ -2,6 +2,9 @@ package dev.lanternfish.tables.files;
 
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
@@ -34,6 +37,7 @@ public final class FileListing implements Scanner {
   static final Column URI = new Column("URI of the file", SqlType.TEXT);
 
   private static final String LISTED = "one row for each file";
+  private static final String FORMER_FOLDER = "only loaded files have the folder ";
 
   /** The source's columns, and then the URI of each row's file. */
   public static ScanSource.Files withUris(ScanSource.Files source) {
@@ -65,11 +69,41 @@ public final class FileListing implements Scanner {
         .filter(
             i ->
                 source.has(Note.IN_PATH, source.columns().get(i))
+                    || source.options().containsKey(FORMER_FOLDER + written.get(i).name())
                     || (folders.get(written.get(i).name()) instanceof Set<String> values
                         && (known.get(source.columns().get(i).name()).inPath()
- || PathColumns.mayGive(written.get(i), values, options))))
+                            || PathColumns.mayGive(written.get(i), values, options))))
         .boxed()
         .collect(toSet());
+  }
+
+  /**
+   * Notes the files' own columns that are folders only for the loaded files of the same path. A
+   * condition on one is meant to choose files, and must not drop the new ones' rows instead.
+   *
+   * @param matched a file from each folder that the path matches
+   */
+  public static ScanSource.Files notingFormerFolders(
+      ScanSource.Files source, List<ScanSource.File> matched) {
+    List<Column> written = FileNaming.written(source);
+    ScanSource.Files noted = source;
+    for (int i : Sets.difference(pathColumns(source.withFiles(matched)), pathColumns(source))) {
+      noted = noted.withOption(FORMER_FOLDER + written.get(i).name(), "");
+    }
+    return noted;
+  }
+
+  /** Checks a column for which a file's path gives no value. */
+  private static void requireChoosable(
+      ScanSource.Files source, int position, ScanSource.File file) {
+    PathColumns.requireNotHidden(source, position, file);
+    String name = FileNaming.written(source).get(position).name();
+    if (source.options().containsKey(FORMER_FOLDER + name)) {
+      throw new SqlException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "the condition on \"%s\" chooses files by their folders, and \"%s\" is in no such folder; move it into one that starts with %s=, or load it by a path without those folders"
+              .formatted(name, file.uri(), name));
+    }
   }
 
   @Override
@@ -91,7 +125,7 @@ public final class FileListing implements Scanner {
     Map<Integer, Channel.Constant> values = PathColumns.values(scan, split.file(), _ -> true);
     scan.columns().stream()
         .filter(i -> i >= 0 && !values.containsKey(i))
-        .forEach(i -> PathColumns.requireNotHidden((ScanSource.Files) scan.source(), i, split.file()));
+        .forEach(i -> requireChoosable((ScanSource.Files) scan.source(), i, split.file()));
     List<@Nullable Object> row = new ArrayList<>();
     scan.columns()
         .forEach(

@@ -154,7 +154,8 @@ final class PathColumns {
   /** Whether any of these folders can give its value to a column that the files have too. */
   static boolean mayGive(Column column, Set<String> folders, TextOptions options) {
     return !column.type().equals(SqlType.JSONB)
-        && (folders.isEmpty() || folders.stream().anyMatch(written -> fits(column, written, options)));
+        && (folders.isEmpty()
+            || folders.stream().anyMatch(written -> fits(column, written, options)));
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.files.FileColumns;
+import dev.lanternfish.tables.files.FileListing;
 import dev.lanternfish.tables.files.KnownColumns;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
@@ -14,6 +15,7 @@ import dev.lanternfish.tables.text.TextOptions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Chooses the files of calls with {@code only_new}. Thread-safe; methods block. */
@@ -58,11 +60,13 @@ public final class Loads {
     var _ = call.options.flag(MAY_DROP_ROWS, false);
     LoadedFiles.Lookup loaded = segments.in(record);
     var anyInDoubt = new AtomicBoolean();
+    Map<String, ScanSource.File> onePerFolder = new ConcurrentHashMap<>();
     List<ScanSource.File> files =
         locations
             .resolve(call.path)
             .expandOnly(
                 (at, now) -> {
+                  onePerFolder.putIfAbsent(now.uri().substring(0, now.uri().lastIndexOf('/')), now);
                   requireSamePart(call, loaded, now);
                   if (loaded.isInDoubt(at, now)) {
                     requireSkipped(now, onChange);
@@ -73,7 +77,8 @@ public final class Loads {
                       .map(then -> isReloaded(at, loaded.withDigest(then), now, onChange))
                       .orElse(true);
                 });
-    Load load = describe(call, files, loaded);
+    ScanSource.Files found = describe(call, files, loaded).source();
+    var load = new Load(FileListing.notingFormerFolders(found, List.copyOf(onePerFolder.values())));
     return anyInDoubt.get() ? load.acceptingFilesInDoubt() : load;
   }
 

@@ -408,6 +408,17 @@ class FileColumnsTest {
   }
 
   @Test
+  void aStrayFileWithTheFoldersColumnIsNotRecordedForBeingAlone() throws Exception {
+    String load = over("INSERT INTO t (id) SELECT id FROM @", "json", ONLY_NEW);
+    arrive("day=1/a", "{'id': 1, 'day': 1}");
+    sql.run(load + " WHERE day = 1");
+    arrive("flat/b", "{'id': 3, 'day': 3}");
+    assertFails(sql, load + " WHERE day = 2", "22P04").hasMessageContainingAll("flat/b", "day=");
+    sql.run(load.replace(drop.toString(), drop + "/flat") + " WHERE day = 3");
+    assertThat(stored("id")).isEqualTo("1 3");
+  }
+
+  @Test
   void optionsMayNameColumnsAsTheHeaderWritesThem() throws Exception {
     String options = ONLY_NEW + ", text_columns => 'Body', optional_columns => 'Subject, Due'";
     String load = over("INSERT INTO t SELECT id, subject, body, due FROM @", "csv", options);
@@ -416,7 +427,12 @@ class FileColumnsTest {
     arrive("2", "ID,Body,Team~2,False,x");
     sql.run(load);
     assertThat(stored("body")).isEqualTo("TRUE False");
-    assertThat(sql.rows(over("SELECT body FROM @ WHERE id = 1", "csv", ", union_by_name => true, text_columns => 'Body'")))
+    assertThat(
+            sql.rows(
+                over(
+                    "SELECT body FROM @ WHERE id = 1",
+                    "csv",
+                    ", union_by_name => true, text_columns => 'Body'")))
         .containsExactly(List.of("TRUE"));
   }
 
