@@ -8,7 +8,7 @@ The planner guessed it from the columns that the draw used, and a draw that used
 PostgreSQL can count evaluations with a sequence, but we have none, and a counting function would be product code that only a test uses. So `DrawGenerator` tosses one coin in a query over 4,000 equal rows, and compares the shares of true, false and NULL.
 One toss for the statement treats all rows alike, one for each row gives a half, and two give a quarter or three. The rows are equal so that a plan which runs a subquery once for each distinct outer value shows too.
 
-Before the fix, 104 of 400 queries differed from PostgreSQL 17. Many were of kinds that nobody had reported ([Z5320](bugs/Z5320-correlated-subquery-shares-its-draws.md)). After it, none of 2,000 did.
+Before the fix, 104 of 400 queries differed from PostgreSQL 17. Many were of kinds that nobody had reported ([Z5320](bugs/Z5320-correlated-subquery-shares-its-draws.md)). After it, none of 2,000 did. Another seed then found [Z5322](bugs/Z5322-readings-of-a-with-query-differ.md) in two of 1,500.
 
 ## The design
 
@@ -28,6 +28,7 @@ And a raced job's check looked for a draw in the subquery's value, where there n
 
 - It evaluates the left side of `ANY` once if it hashes the subquery, and otherwise for each of the subquery's rows. We evaluate it once, as its manual describes, and since a model's answer for each pair would multiply the bill. The generator gives a left side that draws a subquery of one row.
 - It turns some `IN`, `EXISTS` and `LATERAL` subqueries into joins, and then draws a closed `FROM` item once or many times, by the kind of join. We draw it once, since `EXISTS (SELECT FROM (a sample) s WHERE s.id = t.id)` means one sample. The generator has such items only in scalar subqueries.
+- PostgreSQL 17 can turn a correlated `IN` into a join that keeps the subquery's rows for equal outer values. Two of 4,500 further queries differed from it, and both agreed once `enable_memoize` was off. The test uses PostgreSQL 16.
 
 Random answers of a model are not tied to the outer row in this way. A closed part of a subquery would be bought again for each outer row, and stored views would lose their answers.
 

@@ -26,3 +26,6 @@ SELECT 0.1 > ANY (SELECT random() FROM generate_series(1, 1000)), 0.9 > ALL (SEL
 SELECT count(*) FROM generate_series(1, 10) n WHERE n IN (SELECT (random() * 11)::int FROM generate_series(1, 1000))
 SELECT count(*) FROM generate_series(1, 10) n WHERE (n, true) NOT IN (SELECT (random() * 11)::int, i > 0 FROM generate_series(1, 1000) i)
 SELECT count(*) FROM generate_series(1, 10) n WHERE 0 IN (SELECT (random() * 11)::int - n FROM generate_series(1, 1000))
+-- Both readings of a WITH query see the draws of a correlated one inside it.
+WITH a AS (SELECT id, (WITH b AS (SELECT random() + id AS r) SELECT r FROM b) AS r FROM t) SELECT count(*) FROM a JOIN a x USING (id, r)
+WITH a AS (SELECT id, r FROM t, LATERAL (WITH b AS (SELECT random() + id AS r) SELECT b.r FROM b, b c) l) SELECT count(*) FROM a JOIN a x USING (id, r)

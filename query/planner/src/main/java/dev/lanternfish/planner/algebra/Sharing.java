@@ -52,7 +52,25 @@ public final class Sharing {
 
   /** Whether a second run is cheap to plan and sure to give the same rows. */
   public static boolean canCopy(Rel rel) {
-    return isSmall(rel) && Rels.allNodes(rel).stream().allMatch(Sharing::isDetermined);
+    return isSmall(rel) && isAllDetermined(rel) && !sharesOnlyWithinARun(rel, Rels.free(rel));
+  }
+
+  private static boolean isAllDetermined(Rel rel) {
+    return Rels.allNodes(rel).stream().allMatch(Sharing::isDetermined);
+  }
+
+  /**
+   * Whether it reads shared rows that may differ in a copy. Rows that take other values than the
+   * outer ones are computed again with the rows that give those values.
+   */
+  private static boolean sharesOnlyWithinARun(Rel rel, Set<Variable> outer) {
+    return Rels.allNodes(rel).stream()
+        .filter(
+            node ->
+                node instanceof Rel.Shared reader
+                    && !outer.containsAll(Terms.variables(reader.arguments())))
+        .flatMap(reader -> SharedQueries.of(reader).stream())
+        .anyMatch(query -> !query.parameters().isEmpty() && !isAllDetermined(query.rel()));
   }
 
   /**
@@ -133,7 +151,10 @@ public final class Sharing {
             Rels.inputs(rel).stream(), Rels.subqueries(rel).stream().map(Term.Subquery::query));
     if (!isDetermined(rel)
         || (laborious && !Rels.hasCalls(rel))
-        || parts.anyMatch(part -> !outer.containsAll(Rels.free(part)) && !canCopy(part))) {
+        || parts.anyMatch(
+            part ->
+                !outer.containsAll(Rels.free(part))
+                    && (!canCopy(part) || sharesOnlyWithinARun(part, outer)))) {
       return hold(rel);
     }
     return Rels.mapTerms(Rels.mapInputs(rel, this::shareIfClosed), this::inSubqueries);
