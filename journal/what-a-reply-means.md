@@ -25,7 +25,7 @@ The generated test then found that rows which a gateway turns away gave no reaso
 
 The requested name is often not the one in the reply, so refusing all others would break every Azure deployment. Probes decide instead.
 
-- **Replies are held, not bought again.** A worker's first wave can be thousands of requests. The request simply counts as open until the probes are back, so cancels and shared calls need nothing new.
+- **Replies are held, not bought again.** A worker's first wave can be thousands of requests. The request simply counts as open until the probes are back, so shared calls need nothing new. A cancel loses them, as it does any open request ([Z5272](bugs/Z5272-held-replies-are-lost-at-a-cancel.md)).
 - **A name is learned once.** If probes could agree again, they would agree on the fallback whenever it answered everything, which is the case to catch.
 - **Agreement is a lead, not a run.** Three equal probes in a row come by chance from a stand-in that writes a quarter of the replies. A name needs a lead of 4 over all others, or of 10 once two names have been seen. These figures come from the odds of a random walk.
 - **`served_as` turns learning off.** Otherwise nothing could protect a worker that starts while a fallback answers everything.
@@ -44,7 +44,8 @@ A count under 500, or 120 for embeddings, is ignored: no context is so small, an
 A reply about many embeddings has one count, in which a long text's cut can hide. So a text over 960 bytes goes alone, until a lone text's count has shown that the context is large enough. Live, that costs requests mostly in a worker's first wave.
 
 An independent tester (a model) broke the first version three times. Its bound of 4 kB missed a context of 256 tokens. It trusted the bytes of any text that passed, so one long word vouched for prose of its length.
-And a server that leaves its cache's tokens out of every count made good rows NULL under a long instruction. No count tells that from a cut, so `max_input_bytes` turns the check off.
+And a server that leaves its cache's tokens out of every count made good rows NULL under a long instruction. No count tells that from a cut, and an option that turned the check off left the default wrong.
+So the bound leaves the instruction out. The price is that a cut which only a long instruction causes does not show. A start that the texts themselves share is still counted ([Z5271](bugs/Z5271-shared-start-passes-for-a-cut.md)).
 
 ## Base64
 

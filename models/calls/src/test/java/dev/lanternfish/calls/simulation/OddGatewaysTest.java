@@ -16,6 +16,7 @@ import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -279,6 +280,24 @@ class OddGatewaysTest extends Simulated {
     first.cancel();
 
     second.finish().assertRight();
+  }
+
+  @Test
+  @KnownBug(value = "Z5272", failure = "requests for rows.* expected: 50 but was: 100")
+  void repliesThatWereHeldBackAtACancelAreNotBoughtAgain() {
+    gateway.signs = _ -> "atlas-large";
+    gateway.slowdown = request -> request.isProbe() ? 5 : 0;
+    Run first = world.query(rows("row", 50)).start();
+    world.time.run(2);
+    assertThat(gateway.arrivals).filteredOn(row -> !row.isProbe() && row.wasRead()).hasSize(50);
+
+    first.cancel();
+    world.time.run(10);
+
+    world.query(rows("row", 50)).finish().assertRight();
+    assertThat(gateway.arrivals.stream().filter(request -> !request.isProbe()).toList().size())
+        .as("requests for rows")
+        .isEqualTo(50);
   }
 
   @Test

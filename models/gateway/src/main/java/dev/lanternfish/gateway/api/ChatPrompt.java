@@ -1,7 +1,5 @@
 package dev.lanternfish.gateway.api;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lanternfish.core.attachment.Attachment;
 import dev.lanternfish.core.model.Answer.Reason;
@@ -53,7 +51,6 @@ final class ChatPrompt implements Prompt {
   private final AnswerShape.Written shape;
   private final Dialect dialect;
   private final ChatAnswers answers;
-  private final byte[] instruction;
   private Wording.Schema schema;
   private int schemaRefusalsToIgnore;
   private Wording single;
@@ -73,7 +70,6 @@ final class ChatPrompt implements Prompt {
     this.question = question;
     this.shape = shape;
     this.dialect = dialect;
-    instruction = question.instruction().getBytes(UTF_8);
     answers = new ChatAnswers(shape, question.size().requested());
     schema =
         model.structuredOutput() == Model.StructuredOutput.SCHEMA
@@ -282,7 +278,7 @@ final class ChatPrompt implements Prompt {
       cap = request.cap();
       flex = request.flex();
       forbidsStoring = request.forbidsStoring();
-      cut = CutInputs.ofChat(model, instruction, texts);
+      cut = CutInputs.ofChat(model, texts);
       hasCacheMarks = request.caching() != Caching.UNSAID;
       this.inputTokens = inputTokens;
       wording = request.wording();

@@ -15,7 +15,7 @@ import java.util.List;
  * sent, and is not checked.
  *
  * @param smallestContext a lower count is no cut, but a gateway that does not really count
- * @param leastTokens what every count of the whole request reaches
+ * @param leastTokens what every count of the request's whole texts reaches
  */
 record CutInputs(int smallestContext, long leastTokens) {
   private static final int SMALLEST_CHAT_CONTEXT = 500;
@@ -29,12 +29,13 @@ record CutInputs(int smallestContext, long leastTokens) {
 
   private static final int IDEOGRAPHS_PER_WORD = 4;
 
-  static CutInputs ofChat(Model model, byte[] instruction, List<byte[]> texts) {
-    return of(model, SMALLEST_CHAT_CONTEXT, instruction, texts);
+  /** The instruction is not counted, since a server may leave out what it has cached. */
+  static CutInputs ofChat(Model model, List<byte[]> texts) {
+    return of(model, SMALLEST_CHAT_CONTEXT, texts);
   }
 
   static CutInputs ofEmbeddings(Model model, List<byte[]> texts) {
-    return of(model, SMALLEST_EMBEDDING_CONTEXT, new byte[0], texts);
+    return of(model, SMALLEST_EMBEDDING_CONTEXT, texts);
   }
 
   /** No cut shows in a text to embed of so many bytes, whatever the context. */
@@ -54,18 +55,17 @@ record CutInputs(int smallestContext, long leastTokens) {
         doesNotCount ? 2L * text.length : usage.inputTokens() * MOST_BYTES_PER_TOKEN);
   }
 
-  private static CutInputs of(
-      Model model, int smallestContext, byte[] instruction, List<byte[]> texts) {
+  private static CutInputs of(Model model, int smallestContext, List<byte[]> texts) {
     if (model.maxInputBytes() > 0) {
       return new CutInputs(smallestContext, 0);
     }
-    long bytes = instruction.length;
+    long bytes = 0;
     for (byte[] text : texts) {
       bytes += text.length;
     }
     long least = bytes / MOST_BYTES_PER_TOKEN;
     if (least > smallestContext) {
-      long words = words(instruction) + texts.stream().mapToLong(CutInputs::words).sum();
+      long words = texts.stream().mapToLong(CutInputs::words).sum();
       least = Math.min(least, (long) (words * LEAST_TOKENS_PER_WORD));
     }
     return new CutInputs(smallestContext, least);

@@ -9,6 +9,7 @@ import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Signature;
 import dev.lanternfish.gateway.provider.TokenUsage;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
@@ -93,6 +94,40 @@ class DoubtfulRepliesTest extends ProviderFixture {
             values(
                 summarize, read(summarize, texts(part.repeat(5000)), 200, body.formatted(counts))))
         .containsExactly(expected);
+  }
+
+  /** The oracle is a server that knows whether it has cut the text. */
+  @Test
+  void anInstructionThatIsLeftOutOfTheCountIsNoCut() {
+    for (int seed = 0; seed < 200; seed++) {
+      var random = new Random(seed * 1_000_003L);
+      String instruction = "A rule is here. ".repeat(random.nextInt(1, 2000));
+      Prompt prompt = prompt(ModelFunction.TRANSLATE.question(List.of(instruction)));
+      String text = "The parcel is late. ".repeat(random.nextInt(1, 2000));
+      int tokens = text.length() / 4;
+
+      assertThat(counted(prompt, text, tokens)).as("seed %d", seed).isEqualTo("Late.");
+      assertThat(counted(prompt, text.repeat(3) + " word".repeat(2000), Math.max(500, tokens)))
+          .as("seed %d", seed)
+          .isEqualTo("INPUT_TOO_LONG");
+    }
+  }
+
+  @Test
+  @KnownBug(value = "Z5271", failure = "but was: .INPUT_TOO_LONG")
+  void norIsAStartThatTextsShare() {
+    Prompt complete = prompt(ModelFunction.COMPLETE);
+    String rules = "A rule is here. ".repeat(700);
+    String ticket = "The parcel is late. ".repeat(120);
+    counted(complete, rules + "The first ticket.", rules.length() / 4 + 5);
+
+    assertThat(counted(complete, rules + ticket, ticket.length() / 4)).isEqualTo("Late.");
+  }
+
+  private static Object counted(Prompt prompt, String text, int tokens) {
+    String body =
+        "{'choices':[{'message':{'content':'Late.'}}],'usage':{'prompt_tokens':%d,'completion_tokens':2}}";
+    return values(prompt, read(prompt, texts(text), 200, body.formatted(tokens))).getFirst();
   }
 
   @ParameterizedTest
