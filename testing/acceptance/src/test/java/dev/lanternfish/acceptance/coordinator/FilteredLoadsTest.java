@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -186,6 +187,19 @@ class FilteredLoadsTest {
         .hasMessageContainingAll(cause, "may_drop_rows => true");
     assertThat(run(INSERT + from.replace("@", "~"))).containsExactly(1);
     assertThat(load("")).containsExactly(1);
+  }
+
+  @KnownBug(value = "Z5252", failure = "Expecting code to raise a throwable")
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id::text = current_setting('application_name')",
+        "id::text = current_user",
+        "date '1000-01-01' + 365000 * id::int < (SELECT x::date FROM (VALUES ('today')) v(x))"
+      })
+  void aTestAgainstTheSessionDropsNoRowUnlessThatIsDeclared(String test) throws Exception {
+    arriveDays(1, 3);
+    assertFails(sql, spelled(INSERT + "@ WHERE " + test), "0A000");
   }
 
   @Test
