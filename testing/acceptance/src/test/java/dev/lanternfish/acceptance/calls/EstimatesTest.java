@@ -229,7 +229,7 @@ class EstimatesTest {
     sql.run(
         """
         CREATE VIEW anger AS SELECT %s FROM tickets;
-        CREATE VIEW odd AS SELECT estimate_share(id %% 2 = 1) FROM tickets;
+        CREATE VIEW odd AS SELECT estimate_share(id %% 2 = 1, error => 0.05) FROM tickets;
         CREATE USER ana PASSWORD 'a-long-password';
         GRANT SELECT ON anger, odd TO ana; GRANT USAGE ON MODEL small TO ana"""
             .formatted(SHARE));
