@@ -204,7 +204,7 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
       flush();
     }
     if (pending == null) {
-      boolean agreed = !usesOwnName && answered.signature().stem().equals(names.winner());
+      boolean agreed = usesOwnName || answered.signature().stem().equals(names.winner());
       pending = new Delivery(task.purchase(), line.question(), servedBy, agreed, new ArrayList<>());
     }
     BitSet suspects = suspects(line, answered.results());

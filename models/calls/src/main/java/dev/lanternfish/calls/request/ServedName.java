@@ -17,6 +17,11 @@ public final class ServedName {
     usesOwnName = usesOwnName || (!reply.countsNothing() && reply.names(model));
   }
 
+  /** Notes the name that a batch has settled on. It is empty if that is the one asked for. */
+  public void observeBatch(String name, Model model) {
+    observe(new Signature(name.isEmpty() ? model.remoteName() : name, false), model);
+  }
+
   /** Whether the reply is known to be the model's. One that names no model is taken to be. */
   public boolean admits(Signature reply, Model model) {
     if (reply.name().isEmpty()) {

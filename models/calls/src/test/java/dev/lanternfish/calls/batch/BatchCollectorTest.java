@@ -84,6 +84,12 @@ class BatchCollectorTest implements Delivery.Sink {
     assertThat(agreedNames).containsExactly("atlas");
   }
 
+  @Test
+  void oneLineUnderTheModelsOwnNameSettlesTheName() {
+    collect(IntStream.range(0, 30).mapToObj(i -> signed(i == 29 ? "quill" : "pebble")).toList());
+    assertThat(agreedNames).containsExactly("quill");
+  }
+
   private static String signed(String name) {
     return VALUE.replaceFirst("\\{", "{\"model\": \"" + name + "\", ");
   }

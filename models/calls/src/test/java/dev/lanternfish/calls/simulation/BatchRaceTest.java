@@ -95,17 +95,35 @@ class BatchRaceTest extends Simulated {
     assertThat(liveCallsOfJob()).isEqualTo(bought);
   }
 
+  /** A pool's gateway that has its own name for the model delivers under none. */
+  @ParameterizedTest
+  @CsvSource({"quill, true, 20", "quill-0613, true, 20", "'', true, 20", "quill, false, 0"})
+  void aBatchUnderTheModelsOwnNameRulesOutALaterOneUnderAnother(
+      String first, boolean agreed, int bought) {
+    gateway.signs = _ -> "";
+    query.cancel();
+    world.time.run(20);
+    collectBatch(List.of(), first, agreed);
+    collectBatch("pebble", true);
+
+    assertThat(liveCallsOfJob()).isEqualTo(bought);
+  }
+
   private void collectBatch() {
     collectBatch("", false);
   }
 
   private void collectBatch(String servedBy, boolean agreed) {
+    collectBatch(keys, servedBy, agreed);
+  }
+
+  private void collectBatch(List<CallKey> answered, String servedBy, boolean agreed) {
     Instant surveyed = job.context.now();
     var purchase =
         new BatchTask.Purchase(
             job.context, job.site(0).model(), surveyed, surveyed.plus(Duration.ofHours(1)));
     List<Delivery.Item> items =
-        keys.stream().map(key -> new Delivery.Item(key, new byte[] {'a'}, null, false, 0)).toList();
+        answered.stream().map(key -> new Delivery.Item(key, new byte[] {'a'}, null, false, 0)).toList();
     var delivery =
         new Delivery(purchase, job.function.question(List.of()), servedBy, agreed, items);
     world.time.await(world.workers.getFirst().path.owner.keep(delivery));
