@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * Some of a batch's outcomes, on their way to the stored answers.
  *
  * @param servedBy the model that the replies name, or empty
- * @param agreed whether the batch shows what the gateway calls the model: a reply has the model's own name, or the replies agree on this one
+ * @param agreed whether the batch shows what the gateway calls the model: a reply has the model's
+ *     own name, or the replies agree on this one
  */
 public record Delivery(
     BatchTask.Purchase purchase,

@@ -109,6 +109,18 @@ class BatchRaceTest extends Simulated {
     assertThat(liveCallsOfJob()).isEqualTo(bought);
   }
 
+  @Test
+  @KnownBug(value = "Z5201", failure = "expected: 20 but was")
+  void aBatchByAnotherIsNotUsedEvenIfItIsCollectedFirst() {
+    gateway.signs = _ -> "";
+    query.cancel();
+    world.time.run(20);
+    collectBatch("pebble", true);
+    collectBatch(List.of(), "quill", true);
+
+    assertThat(liveCallsOfJob()).isEqualTo(TEXTS.size());
+  }
+
   private void collectBatch() {
     collectBatch("", false);
   }
@@ -123,7 +135,9 @@ class BatchRaceTest extends Simulated {
         new BatchTask.Purchase(
             job.context, job.site(0).model(), surveyed, surveyed.plus(Duration.ofHours(1)));
     List<Delivery.Item> items =
-        answered.stream().map(key -> new Delivery.Item(key, new byte[] {'a'}, null, false, 0)).toList();
+        answered.stream()
+            .map(key -> new Delivery.Item(key, new byte[] {'a'}, null, false, 0))
+            .toList();
     var delivery =
         new Delivery(purchase, job.function.question(List.of()), servedBy, agreed, items);
     world.time.await(world.workers.getFirst().path.owner.keep(delivery));
