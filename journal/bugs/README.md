@@ -63,6 +63,33 @@ Of the earlier fixes, no tester names A1, A5, A6, C20, E1, E3, G1, G13, H17, J4,
 **Leads that are left, each seen once or only read:** a materialized view over Iceberg fails `REFRESH` with 42804 after an `int` becomes a `long`; `ai_translate` with a language for each row may not pack; a bare number for a text field is printed as `1E+3`; `char(n)` labels from several files are paid for again;
 a worker that keeps crashing may starve a job with a copied call; an unused `random()` in a union fails a raced job with 40001; `ProxyStore.refute` deletes proxies that a running job may need; a write whose quota changed every 2 s, with a bare 400 for a tenth of its texts, had not ended after 171 s.
 
+## Testers of 0.6.0
+
+Each group of fixes was tried by a helper (a model) who had not written it, on real clusters and beside 0.5.0. Every group but the exports had holes or regressions again, and so did the first mends of loads and replies.
+
+| Fixes | What was found | Still open |
+|---|---|---|
+| Which files a load takes | `NOT IN` against a NULL, an aggregate's `FILTER`, odd folders (Z5250), tests against the session | Z5252 |
+| Columns by name | Empty Parquet files, renamed folders, names that end in a number, wrapped rows, padded ids, Z5251 | |
+| Replies | Cut embeddings, probes that spent budgets, a notice that broke a model, Z5270, Z5272, Z5201 | Z5271, Z5272, Z5201 |
+| Thoughts and sight | Fenced drafts (Z5263), two more markers, unbounded probes | |
+| Random answers | A partial first refresh lost a view's answers. A review found that views from before 0.4.0 lost theirs | |
+| Views and shared answers | Tables' sizes (Z5305), overflows in hidden rows (Z5306) | |
+| Draws, lakes and exports | Nothing lost, wrong or leaked | |
+
+No tester has tried the fixes of Z5212, Z5250, Z5251, Z5270, Z5306 and Z5322, or the move of answers of views from before 0.4.0.
+
+An independent tester also recorded clients under faults, once for each new seed, on commits from b7d6c7d3 to 6c82886c:
+
+| Check | Seeds | Faults | Breaches |
+|---|---|---|---|
+| Promises: `mixed`, `jobs`, `shapes`, `fallback`, `calls`, `rest`, `s3` | 570101 to 570105, 570113, 570114 | 118 | One, in `mixed`: Z5212 |
+| History: `tables`, `calls` | 570106, 570107 | 21 | None |
+| `bench faults` | 570109 | 19 | None |
+| The overnight job, 400,000 rows, through five killed workers and a killed coordinator | 570108 | 6 | None |
+
+The fixes cost the reference job nothing that shows. In three alternating runs on 32 idle cores, 0.5.0 took 75.0, 74.4 and 74.1 s, and 6c82886c took 73.9, 74.1 and 74.0 s. Their nodes used 239, 231 and 218 s of CPU, and 227, 236 and 221 s.
+
 ## Testers of 0.5.0
 
 Three independent testers (models) took the core, the connectors and the operator's tools of 0.4.0, and found Z3000 to Z3010, Z3020 to Z3035 and Z3040 to Z3052. Five more tried the fixes.
