@@ -1,6 +1,6 @@
 # Halving CI
 
-`.ci/run` took 32 to 34 minutes on 32 cores, and every change waited for it. It now takes **13 minutes 30 seconds**, in one run on an otherwise idle machine.
+`.ci/run` took 32 to 34 minutes on 32 cores, and every change waited for it. With 18 classes at a time it took **13 minutes 30 seconds**, in one run on an otherwise idle machine. That [proved too many](#eighteen-at-a-time-is-too-many), so the default is eight, which is slower.
 No test was dropped, and no test's limits, workload or seed changed.
 
 ## The problem
@@ -13,7 +13,7 @@ Starting one coordinator and two workers took 30 s of CPU before the first state
 
 ## One queue
 
-`testing/runner` runs every test class, the linters and the release check from one queue, the longest first, 18 at a time. Maven only builds, once and without the linters, in about 45 s.
+`testing/runner` runs every test class, the linters and the release check from one queue, the longest first. Maven only builds, once and without the linters, in about 45 s.
 The linters compile in another folder beside the tests.
 
 | In the run of 13.5 minutes | Parts | Sum of their times | CPU time |
@@ -35,6 +35,20 @@ The runner must not lose a test. For the 293 classes that both had run, it and S
 a failed clean-up, a JVM that exits early and a failed check each fail the run. Surefire stays configured for IDEs and plain Maven.
 
 Each part runs in a session of its own. Where Linux groups processes by session, a class with many busy threads then cannot starve one that has a deadline. That is a precaution, and was not measured.
+
+## Eighteen at a time is too many
+
+A later run at 18 met a host that took up to 12% of the virtual machine's time. The load was about 90 on 32 cores, long classes took twice as long, and four tests that had passed before failed:
+
+| Test | How |
+|---|---|
+| `RecallJoinTest`, whose workers die | The query stopped waiting before the new workers were up |
+| `DeadlinesTest`, a job that is dropped | Its batches were not created within 10 s |
+| `DialectTest` | A recursion of 100,000 rounds, on the quick compiler, passed its time limit |
+| `RealServersTest.jetty` | [Z5273](bugs/Z5273-jetty-counts-its-own-resets.md): 4,013 arrivals |
+
+The cores had looked only 80% busy, but the longest classes are also those with deadlines, and they all start together. No test's limit was changed. The default is now a class for every four cores, close to the seven of the
+earlier arrangement, and `DialectTest` has both compilers again. `-Djobs=18` still gives the quicker run. To get both, those tests must wait for conditions, or run when fewer others do.
 
 ## Cheaper JVMs
 

@@ -3,7 +3,7 @@ Status: open
 Found by: a maintainer (a model), in a run of the tests under heavy load
 Test: `RealServersTest.jetty`, which seldom shows it and so has no `@KnownBug`
 
-A job of 4,000 rows once had 4,027 arrivals beside its hedges, where the test allows under 4,008. No log of that run was found. The test was then run 22 times, with a log line for each reset and lost request.
+A job of 4,000 rows once had 4,027 arrivals beside its hedges, where the test allows under 4,008. No log of that run was found. A full run on starved cores later had 4,013. The test was then run 22 times, with a log line for each reset and lost request.
 
 | conditions | runs | passed the bound on arrivals |
 |---|---|---|

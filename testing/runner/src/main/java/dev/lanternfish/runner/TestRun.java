@@ -23,8 +23,11 @@ import java.util.concurrent.ExecutionException;
 final class TestRun {
   private static final String ARCHIVE = "class archive";
 
-  /** A class and its cluster keep about 1.5 cores busy, and the rest is slack for their peaks. */
-  private static final double CORES_PER_JOB = 1.75;
+  /**
+   * A class and its cluster keep about 1.5 cores busy. The rest is for their peaks, since a starved
+   * node misses its deadlines. See journal/ci-time.md.
+   */
+  private static final double CORES_PER_JOB = 4;
 
   private static final long BYTES_PER_JOB = 6L << 30;
 
