@@ -29,6 +29,7 @@ final class Home {
   private final HomeServices services;
   private final OutcomeStorage.Access storage;
   private final OutcomeIndex index;
+  private final EarlierFiles earlierFiles;
 
   /** All that the index points into. */
   private final List<OutcomeFile> files = new ArrayList<>();
@@ -52,6 +53,7 @@ final class Home {
     this.services = services;
     storage = services.storage().new Access(id.coordinator());
     index = new OutcomeIndex(services.scratch(), services.spareIndexBytes());
+    earlierFiles = new EarlierFiles(name -> new OutcomeFile(storage, name), services.scratch());
   }
 
   /** Null if the shard is not this home's. */
@@ -125,13 +127,16 @@ final class Home {
     Deque<CompletableFuture<Void>> readers =
         new ArrayDeque<>(Collections.nCopies(READS_AT_ONCE, completedFuture(null)));
     for (OutcomeSeries series : earlier) {
+      boolean withFailures = series.run() == id.run();
       for (int number = 0; number < series.files(); number++) {
-        var file = new OutcomeFile(storage, series.key(number));
+        String name = series.key(number);
         readers.add(
             readers
                 .remove()
-                .thenCompose(_ -> file.readIndex(shards))
-                .thenAccept(entries -> add(file, entries, series.run() == id.run())));
+                .thenCompose(
+                    _ ->
+                        earlierFiles.load(
+                            name, shards, (file, entries) -> add(file, entries, withFailures))));
       }
     }
     return CompletableFuture.allOf(readers.toArray(CompletableFuture[]::new));
@@ -146,7 +151,9 @@ final class Home {
                 entry.digest(), files.size(), entry.offset(), entry.length()));
       }
     }
-    files.add(file);
+    if (!entries.isEmpty()) {
+      files.add(file);
+    }
   }
 
   CompletableFuture<Messages.Saved> save(Messages.Save request) {
@@ -176,6 +183,7 @@ final class Home {
   void close() {
     loads.clear();
     storage.close();
+    earlierFiles.close();
     index.close();
     files.forEach(OutcomeFile::release);
   }

@@ -11,7 +11,6 @@ import io.airlift.slice.SliceOutput;
 import io.airlift.slice.Slices;
 import io.airlift.slice.XxHash64;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -80,7 +79,7 @@ final class OutcomeFile {
     return storage.write(name, file.byteArray()).thenRun(this::release);
   }
 
-  CompletableFuture<List<Listed>> readIndex(BitSet shards) {
+  CompletableFuture<List<Listed>> readIndex() {
     return storage
         .read(name, 0, HEADER_BYTES)
         .thenApply(Slices::wrappedBuffer)
@@ -91,25 +90,21 @@ final class OutcomeFile {
               return storage
                   .read(name, HEADER_BYTES, indexBytes)
                   .thenApply(
-                      index ->
-                          decode(
-                              Slices.wrappedBuffer(index), header.getLong(Integer.BYTES), shards));
+                      index -> decode(Slices.wrappedBuffer(index), header.getLong(Integer.BYTES)));
             });
   }
 
-  private List<Listed> decode(Slice index, long hash, BitSet shards) {
+  private List<Listed> decode(Slice index, long hash) {
     requireSound(XxHash64.hash(index) == hash);
-    List<Listed> wanted = new ArrayList<>();
+    List<Listed> entries = new ArrayList<>();
     SliceInput in = index.getInput();
     for (int offset = 0; in.isReadable(); ) {
       var key = new OutcomeKey(in.readShort(), in.readLong(), in.readInt());
       var listed = new Listed(key, in.readLong(), offset, in.readInt());
       offset += listed.length();
-      if (shards.get(key.shard())) {
-        wanted.add(listed);
-      }
+      entries.add(listed);
     }
-    return wanted;
+    return entries;
   }
 
   CompletableFuture<Outcome> read(OutcomeIndex.Location at) {
