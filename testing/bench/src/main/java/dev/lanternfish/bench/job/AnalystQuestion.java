@@ -6,13 +6,15 @@ import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.tickets.Tickets;
 import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.fakemodel.Stats;
+import dev.lanternfish.fakemodel.Traffic;
 import java.sql.SQLException;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** A question that no one has asked yet, about the tickets from some id of the last month on. */
-record AnalystQuestion(OvernightJob job, long from, String prompt) {
-  static final String TAG = "analyst";
-
+record AnalystQuestion(OvernightJob job, Kind kind, long from, String prompt) {
   /** The mean accuracy that estimates and searches of an index promise. */
   static final double PROMISED = 0.95;
 
@@ -38,22 +40,33 @@ record AnalystQuestion(OvernightJob job, long from, String prompt) {
     Kind(int neededCalls) {
       this.neededCalls = neededCalls;
     }
+
+    /** The gateway counts the requests of each kind apart. */
+    String tag() {
+      return name();
+    }
   }
 
-  static AnalystQuestion random(OvernightJob job) {
+  /** What a gateway has counted for questions of all kinds. */
+  static double total(Stats stats, ToDoubleFunction<Traffic> count) {
+    return Stream.of(Kind.values()).map(kind -> stats.tag(kind.tag())).mapToDouble(count).sum();
+  }
+
+  static AnalystQuestion random(OvernightJob job, Kind kind) {
     Tickets tickets = job.tickets();
     var random = ThreadLocalRandom.current();
     return new AnalystQuestion(
         job,
+        kind,
         random.nextLong(tickets.firstOfLastMonth(), tickets.rows() - 10 * ROWS),
-        "[tag:%s] Question %x about ticket ".formatted(TAG, random.nextLong()));
+        "[tag:%s] Question %x about ticket ".formatted(kind.tag(), random.nextLong()));
   }
 
   /**
    * Asks it, checks each row of the result, and returns its accuracy. That is a search's recall, 0
    * for an interval that misses the true share, and otherwise 1.
    */
-  double ask(Sql sql, Kind kind) throws SQLException {
+  double ask(Sql sql) throws SQLException {
     return switch (kind) {
       case SMALL -> askAboutEach(sql);
       case SEARCH -> findExamples(sql);

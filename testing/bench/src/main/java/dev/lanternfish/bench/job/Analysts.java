@@ -1,5 +1,7 @@
 package dev.lanternfish.bench.job;
 
+import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
+
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
@@ -35,8 +37,13 @@ final class Analysts {
   /**
    * @param seconds retries included
    * @param accuracy see {@link AnalystQuestion#ask}
+   * @param failures the SQLSTATE of each attempt that failed
    */
-  record Query(Instant start, double seconds, Kind kind, double accuracy) {}
+  record Query(Instant start, double seconds, Kind kind, double accuracy, List<String> failures) {
+    boolean overlaps(Instant from, Instant to) {
+      return start.isBefore(to) && start.plusMillis((long) (seconds * 1e3)).isAfter(from);
+    }
+  }
 
   /** The queries, and the SQLSTATEs that were retried. */
   record Waits(List<Query> queries, Multiset<String> retried) {
@@ -47,6 +54,13 @@ final class Analysts {
     double percentile(double percent) {
       double[] sorted = queries.stream().mapToDouble(Query::seconds).sorted().toArray();
       return sorted.length == 0 ? 0 : sorted[(int) Math.ceil(sorted.length * percent / 100) - 1];
+    }
+
+    /** How many queries failed first with each SQLSTATE. */
+    Multiset<String> failed() {
+      return queries.stream()
+          .flatMap(query -> query.failures.stream().limit(1))
+          .collect(toImmutableMultiset());
     }
 
     /** The calls that they need, on average. */
@@ -151,13 +165,19 @@ final class Analysts {
         Instant begun = Instant.now();
         long start = System.nanoTime();
         Kind kind = randomKind();
-        var question = AnalystQuestion.random(rig.job);
-        queries.add(
+        var question = AnalystQuestion.random(rig.job, kind);
+        List<String> failures = new ArrayList<>();
+        double accuracy =
             session.call(
                 sql -> {
-                  double accuracy = question.ask(sql, kind);
-                  return new Query(begun, (System.nanoTime() - start) / 1e9, kind, accuracy);
-                }));
+                  try {
+                    return question.ask(sql);
+                  } catch (SQLException e) {
+                    failures.add(String.valueOf(e.getSQLState()));
+                    throw e;
+                  }
+                });
+        queries.add(new Query(begun, (System.nanoTime() - start) / 1e9, kind, accuracy, failures));
       }
     }
     return true;

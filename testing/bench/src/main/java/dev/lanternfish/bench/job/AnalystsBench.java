@@ -127,13 +127,13 @@ public final class AnalystsBench implements Callable<Integer> {
           "added wait      %.2f s at p99%n", busy.percentile(99) - idle.percentile(99));
       System.out.printf(
           "extra calls     %.2f%% of what the analysts needed%n",
-          100.0 * stats.tag(AnalystQuestion.TAG).rows / busy.neededCalls() - 100);
+          100.0 * AnalystQuestion.total(stats, traffic -> traffic.rows) / busy.neededCalls() - 100);
       System.out.printf(
           "the job         %,d requests; analysts %,d; greedy or large queries %,d%n",
           stats.arrivals
-              - stats.tag(AnalystQuestion.TAG).arrivals
+              - (long) AnalystQuestion.total(stats, traffic -> traffic.arrivals)
               - stats.tag(LargeQueries.TAG).arrivals,
-          stats.tag(AnalystQuestion.TAG).arrivals,
+          (long) AnalystQuestion.total(stats, traffic -> traffic.arrivals),
           stats.tag(LargeQueries.TAG).arrivals);
       System.out.print(rig.check(table, stats, elapsed).format(stats.bill));
       if (slowOwnerSeconds > 0) {

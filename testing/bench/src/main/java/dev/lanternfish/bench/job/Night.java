@@ -72,6 +72,9 @@ final class Night {
     var analysts = new Analysts(rig, settings.analysts, ANALYSTS_PAUSE, OTHER_QUESTIONS);
     settings.announce("Submitting the jobs");
     var nodes = new NodeWatch(rig);
+    Repeaters.Question largeScan = Repeaters.largeScan(rig.job.tickets());
+    var scanned = new ScanWatch(rig, largeScan);
+    var timeline = new QuotaTimeline(this::counts);
     PoolCounts atSubmit = counts();
     int earlierQueries = analysts.waitsAfter(0).queries().size();
     Future<Duration> job = start(() -> rig.runJob(name));
@@ -79,24 +82,29 @@ final class Night {
     Future<Duration> second =
         start(() -> rig.runJob(deadlineJob.table(), deadline, deadlineJob.statement()));
     Future<Double> feed = start(() -> feeder.run(rig::connectToAny, settings.writers, job::isDone));
-    Future<?> progress = start(() -> printProgress(analysts, List.of(job, second)));
+    Future<?> progress = start(() -> printProgress(analysts, scanned, List.of(job, second)));
     var faults = new NightFaults(rig, pool, settings.faults, this::shareOfCallsMade);
-    var scans =
-        new Repeaters(
-            rig, "analyst0", settings.scans, Repeaters.largeScan(rig.job.tickets()), Duration.ZERO);
+    var scans = new Repeaters(rig, "analyst0", settings.scans, largeScan, Duration.ZERO);
 
     Duration elapsed;
     PoolCounts atCommit;
     NodeCounts ofNodes;
+    double scanRate;
     try (nodes) {
-      elapsed = job.get();
-      atCommit = counts();
+      try (timeline) {
+        elapsed = job.get();
+        atCommit = counts();
+      }
+      scanRate = scanned.rows() * 1e3 / elapsed.toMillis();
       ofNodes = nodes.sinceStart();
       System.out.print(ofNodes.table());
     } finally {
       check("the faults", faults::close);
     }
     check("the analysts", analysts::finish);
+    int scansEnded = scans.answers();
+    double scanRateAlone =
+        settings.scans == 0 ? 0 : scanned.rateOver(Duration.ofSeconds(settings.scansAloneSeconds));
     check("the scans", scans::close);
     check("the feed", feed::get);
     check("the second job", second::get);
@@ -111,6 +119,7 @@ final class Night {
           () ->
               report.addJob(
                   DigestCheck.of(rig.job, sql, name), stored, elapsed, atSubmit, atCommit));
+      report.addTimeline(timeline);
       if (second.state() == Future.State.SUCCESS) {
         DeadlineRun.printNotices(rig, deadlineJob.table());
         check("the second job", () -> deadlineJob.check(sql));
@@ -119,10 +128,14 @@ final class Night {
       check("the fed rows", () -> feeder.check(sql));
     }
     report.addGateways(atEnd);
-    report.addAnalysts(analysts.waitsAfter(earlierQueries), settings.scans, scans.answers());
+    Analysts.Waits waits = analysts.waitsAfter(earlierQueries);
+    report.addAnalysts(waits, atSubmit, atEnd);
+    if (settings.scans > 0) {
+      report.addScans(settings.scans, scansEnded, scanRate, scanRateAlone);
+    }
     check("the feed", () -> report.addFeed(feeder, elapsed));
     report.addStore(ofNodes, elapsed);
-    report.addFaults(faults.inflicted());
+    report.addFaults(faults.inflicted(), timeline, waits);
     check("the limits", atEnd::checkLimits);
     if (report.passed()) {
       check("removing the fed rows", this::removeFedRows);
@@ -164,8 +177,8 @@ final class Night {
     return Math.min(1, counts().ofMainJob(traffic -> traffic.arrivals) / needed);
   }
 
-  private boolean printProgress(Analysts analysts, List<Future<?>> jobs)
-      throws InterruptedException {
+  private boolean printProgress(Analysts analysts, ScanWatch scanned, List<Future<?>> jobs)
+      throws InterruptedException, SQLException {
     Stopwatch clock = Stopwatch.createStarted();
     PoolCounts before = counts();
     int reported = analysts.waitsAfter(0).queries().size();
@@ -174,7 +187,7 @@ final class Night {
       PoolCounts now = counts();
       Analysts.Waits waits = analysts.waitsAfter(reported);
       System.out.printf(
-          "%4d s  %.0f%% of the job's calls sent; quota %.0f%% used; %d queries, p50 %.1f s, p99 %.1f s; %.0f batches; %s%n",
+          "%4d s  %.0f%% of the job's calls sent; quota %.0f%% used; %d queries, p50 %.1f s, p99 %.1f s; %.0f batches; %,.0f rows scanned; %s%n",
           clock.elapsed().toSeconds(),
           100 * shareOfCallsMade(),
           100
@@ -184,6 +197,7 @@ final class Night {
           waits.percentile(50),
           waits.percentile(99),
           now.sum(stats -> stats.batches.created),
+          scanned.rows(),
           nodes());
       before = now;
       reported += waits.queries().size();

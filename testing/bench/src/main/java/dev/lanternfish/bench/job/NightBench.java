@@ -51,8 +51,14 @@ public final class NightBench implements Callable<Integer> {
       names = "--faults",
       split = ",",
       arity = "0..1",
-      description = "Any of ${COMPLETION-CANDIDATES}. With --connect, faults are up to you.")
-  List<Fault> faults = List.of(Fault.values());
+      description =
+          "Any of ${COMPLETION-CANDIDATES}. All but the last by default, which goes alone or with GATEWAY. With --connect, faults are up to you.")
+  List<Fault> faults = List.of(Fault.SLOW_WORKER, Fault.WORKER, Fault.LEADER, Fault.GATEWAY);
+
+  @Option(
+      names = "--scans-alone",
+      description = "For how many seconds the scans go on afterwards, for comparison.")
+  int scansAloneSeconds = 15;
 
   @Option(
       names = "--steps",
@@ -78,6 +84,10 @@ public final class NightBench implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     checkArgument(deadlineRows <= options.rows, "--deadline-rows must be at most --rows");
+    checkArgument(
+        !faults.contains(Fault.ROLLING_RESTART)
+            || List.of(Fault.ROLLING_RESTART, Fault.GATEWAY).containsAll(faults),
+        "a rolling restart would undo the other faults of nodes");
     if (options.connect != null) {
       checkArgument(
           options.gateway != null && !options.poolGateways.isEmpty(),

@@ -7,6 +7,8 @@ import com.google.common.util.concurrent.Futures;
 import dev.lanternfish.cli.local.LocalNode;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
@@ -20,7 +22,9 @@ final class NightFaults implements AutoCloseable {
     SLOW_WORKER(0.001),
     WORKER(0.25),
     LEADER(0.45),
-    GATEWAY(0.65);
+    GATEWAY(0.65),
+    /** Stops and starts each node in turn, the workers first, until the job ends. */
+    ROLLING_RESTART(0.15);
 
     /** The share of the job's calls after which it strikes. */
     final double due;
@@ -30,11 +34,17 @@ final class NightFaults implements AutoCloseable {
     }
   }
 
+  /** A fault is judged by what happens for this long after it. */
+  private static final Duration JUDGED = Duration.ofSeconds(30);
+
+  /** A fault that has struck, and the time that is put down to it. */
+  record Inflicted(String event, Instant from, Instant to) {}
+
   private final Rig rig;
   private final GatewayPool pool;
   private final Stopwatch clock = Stopwatch.createStarted();
   private final ExecutorService threads = Executors.newCachedThreadPool();
-  private final List<String> inflicted = new CopyOnWriteArrayList<>();
+  private final List<Inflicted> inflicted = new CopyOnWriteArrayList<>();
   private final List<Future<Boolean>> faults;
   private volatile String slowWorker = "";
   private volatile boolean over;
@@ -64,8 +74,28 @@ final class NightFaults implements AutoCloseable {
       case WORKER -> kill("", busiestWorker());
       case LEADER -> kill("the leader, ", rig.firstNode("WHERE keeper"));
       case GATEWAY -> record("gateway " + pool.killOne() + " killed at");
+      case ROLLING_RESTART -> restartEachNode();
     }
     return true;
+  }
+
+  private void restartEachNode() throws IOException, InterruptedException {
+    Instant from = Instant.now();
+    long began = clock.elapsed().toSeconds();
+    List<LocalNode> nodes = rig.cluster().nodes().reversed();
+    int restarted = 0;
+    for (; restarted < nodes.size() && !over; restarted++) {
+      LocalNode node = nodes.get(restarted);
+      System.out.printf("%s stopping at %d s%n", node.name(), clock.elapsed().toSeconds());
+      ProcessHandle process = node.process().orElseThrow();
+      process.destroy();
+      process.onExit().join();
+      rig.cluster().up();
+    }
+    String event =
+        "%d of %d nodes restarted from %d to %d s"
+            .formatted(restarted, nodes.size(), began, clock.elapsed().toSeconds());
+    inflicted.add(new Inflicted(event, from, Instant.now()));
   }
 
   private LocalNode busiestWorker() throws IOException, InterruptedException, SQLException {
@@ -81,11 +111,12 @@ final class NightFaults implements AutoCloseable {
 
   private void record(String event) {
     String line = "%s %d s".formatted(event, clock.elapsed().toSeconds());
-    inflicted.add(line);
+    Instant now = Instant.now();
+    inflicted.add(new Inflicted(line, now, now.plus(JUDGED)));
     System.out.println(line);
   }
 
-  List<String> inflicted() {
+  List<Inflicted> inflicted() {
     return List.copyOf(inflicted);
   }
 

@@ -1,6 +1,7 @@
 package dev.lanternfish.bench.job;
 
 import static dev.lanternfish.bench.job.AnalystQuestion.PROMISED;
+import static java.util.stream.Collectors.joining;
 
 import com.google.common.base.Ascii;
 import com.google.errorprone.annotations.FormatMethod;
@@ -8,11 +9,13 @@ import com.google.errorprone.annotations.FormatString;
 import dev.lanternfish.bench.job.AnalystQuestion.Kind;
 import dev.lanternfish.bench.storage.Feeder;
 import dev.lanternfish.cli.demo.DigestCheck;
+import dev.lanternfish.fakemodel.Stats;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToDoubleFunction;
 
-/** A night's figures, in under 2,000 characters. Calls and bills are as the gateways count them. */
+/** A night's figures, in about 2,000 characters. Calls and bills are as the gateways count them. */
 final class NightReport {
   private static final int FAILURE_CHARACTERS = 300;
 
@@ -78,7 +81,7 @@ final class NightReport {
         counts.sum(stats -> stats.bill),
         counts.ofMainJob(traffic -> traffic.bill),
         counts.sum(stats -> stats.tag(DeadlineJob.TAG).bill),
-        counts.sum(stats -> stats.tag(AnalystQuestion.TAG).bill));
+        counts.sum(stats -> AnalystQuestion.total(stats, traffic -> traffic.bill)));
     List<String> peaks = new ArrayList<>();
     for (GatewayWatch.Reading gateway : counts.gateways()) {
       GatewayPool.Member limits = gateway.member();
@@ -97,19 +100,43 @@ final class NightReport {
         counts.sum(stats -> stats.refused429));
   }
 
-  void addAnalysts(Analysts.Waits waits, int scans, int scansEnded) {
+  void addAnalysts(Analysts.Waits waits, PoolCounts atSubmit, PoolCounts atEnd) {
     add("analysts", "%s", waits);
     for (Kind kind : Kind.values()) {
       Analysts.Waits own = waits.of(query -> query.kind() == kind);
       String label = " " + Ascii.toLowerCase(kind.name());
+      ToDoubleFunction<Stats> calls = stats -> stats.tag(kind.tag()).arrivals;
+      String times =
+          "%s; %.1f calls each"
+              .formatted(
+                  own.times(), (atEnd.sum(calls) - atSubmit.sum(calls)) / own.queries().size());
       switch (kind) {
-        case SMALL, SEARCH -> add(label, "%s", own.times());
-        case ESTIMATE ->
-            add(label, "%s; %.1f%% of intervals hold", own.times(), percentRight(kind, own));
-        case NEAREST -> add(label, "%s; recall %.1f%%", own.times(), percentRight(kind, own));
+        case SMALL, SEARCH -> add(label, "%s", times);
+        case ESTIMATE -> add(label, "%s; %.1f%% of intervals hold", times, percentRight(kind, own));
+        case NEAREST -> add(label, "%s; recall %.1f%%", times, percentRight(kind, own));
       }
     }
-    add("scans", "%,d ended, with %d open at a time", scansEnded, scans);
+  }
+
+  /** The rates are rows a second. */
+  void addScans(int open, int ended, double rate, double rateAlone) {
+    add(
+        "scans",
+        "%.2f million rows/s, %.0f%% of their %.2f alone; %d open, %,d ended",
+        rate / 1e6,
+        100 * rate / rateAlone,
+        rateAlone / 1e6,
+        open,
+        ended);
+  }
+
+  void addTimeline(QuotaTimeline timeline) {
+    add(
+        " by 10 s",
+        "%s",
+        timeline.useInEach(Duration.ofSeconds(10)).stream()
+            .map(use -> "%.0f".formatted(100 * use))
+            .collect(joining(" ")));
   }
 
   /** Adds a failure if it is four standard errors short of the promise. */
@@ -146,8 +173,18 @@ final class NightReport {
     add("hits", "%s", counts.hitRates());
   }
 
-  void addFaults(List<String> faults) {
-    add("faults", "%s", faults.isEmpty() ? "none by this command" : String.join("; ", faults));
+  /** A fault answers for every query that was open at some moment of its time. */
+  void addFaults(List<NightFaults.Inflicted> faults, QuotaTimeline quota, Analysts.Waits waits) {
+    for (NightFaults.Inflicted fault : faults) {
+      Analysts.Waits met = waits.of(query -> query.overlaps(fault.from(), fault.to()));
+      add(
+          "fault",
+          "%s: %.1f s of quota lost, p99 %.1f s, failed %s",
+          fault.event(),
+          quota.secondsLost(fault.from(), fault.to()),
+          met.percentile(99),
+          met.failed());
+    }
   }
 
   void addFailure(String failure) {

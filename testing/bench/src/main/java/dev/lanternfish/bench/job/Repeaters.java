@@ -83,7 +83,8 @@ final class Repeaters implements AutoCloseable {
         start,
         Duration.between(start, Instant.now()).toNanos() / 1e9,
         AnalystQuestion.Kind.SMALL,
-        1);
+        1,
+        List.of());
   }
 
   int answers() {

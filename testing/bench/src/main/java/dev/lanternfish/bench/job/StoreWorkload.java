@@ -111,7 +111,7 @@ public final class StoreWorkload {
   private void ask(Kind kind) throws SQLException {
     try (Sql sql = rig.connect()) {
       for (int i = 0; i < times; i++) {
-        var _ = AnalystQuestion.random(rig.job).ask(sql, kind);
+        var _ = AnalystQuestion.random(rig.job, kind).ask(sql);
       }
     }
   }

@@ -81,8 +81,9 @@ public final class WholeTableBench implements Callable<Integer> {
     Thread.ofVirtual().start(job);
     double seconds = follow(job, rig, beside).toMillis() / 1e3;
     Stats stats = rig.gateway.stats();
-    long requests = stats.arrivals - stats.tag(AnalystQuestion.TAG).arrivals;
-    long asked = stats.rows - stats.tag(AnalystQuestion.TAG).rows;
+    long requests =
+        stats.arrivals - (long) AnalystQuestion.total(stats, traffic -> traffic.arrivals);
+    long asked = stats.rows - (long) AnalystQuestion.total(stats, traffic -> traffic.rows);
     System.out.println("each second     " + stats.arrivalsPerSecond);
     System.out.printf(
         "time            %.1f s, or %,.0f rows an hour%n", seconds, options.rows / seconds * 3600);
