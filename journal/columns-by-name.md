@@ -50,5 +50,6 @@ An old `jsonb` type does not bind, since it may stand for [mixed ids](bugs/Z5111
 ## What remains
 
 A key that is renamed to one that the table has seen passes for a dropped key. So does one whose two names stood side by side in an earlier load.
+The two are the same bytes: `{"id": 2, "text": "b"}` is also an ordinary object that omits `body`. Refusing it would refuse every sparse feed, so a `NOT NULL` on the target declares which is meant.
 
 `FileColumnsTest.eachValueLandsUnderItsOwnNameOrTheLoadFails` tags each value with its key, and permutes, adds, drops and renames keys in all three formats. A model of the rules says which loads must fail.

@@ -69,7 +69,7 @@ Each group of fixes was tried by a helper (a model) who had not written it, on r
 
 | Fixes | What was found | Still open |
 |---|---|---|
-| Which files a load takes | `NOT IN` against a NULL, an aggregate's `FILTER`, odd folders (Z5250), tests against the session | Z5252 |
+| Which files a load takes | `NOT IN` against a NULL, an aggregate's `FILTER`, odd folders (Z5250), tests against the session (Z5252), matches without a key (Z5470) | |
 | Columns by name | Empty Parquet files, renamed folders, names that end in a number, wrapped rows, padded ids, Z5251 | |
 | Replies | Cut embeddings, probes that spent budgets, a notice that broke a model, Z5270, Z5272, Z5201 | Z5271, Z5272, Z5201 |
 | Thoughts and sight | Fenced drafts (Z5263), two more markers, unbounded probes | |

@@ -51,6 +51,8 @@ public final class Functions {
           "sample_path",
           "sample_rate",
           "sample_stream",
+          "session_value",
+          "without_time_word",
           "sample_takes",
           "share_interval",
           "sort_ties",

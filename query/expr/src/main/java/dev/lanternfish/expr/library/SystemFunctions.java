@@ -11,6 +11,7 @@ import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
 import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.value.Errors;
+import dev.lanternfish.expr.value.TimeWords;
 import dev.lanternfish.expr.vector.Vector;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
@@ -32,6 +33,9 @@ final class SystemFunctions {
   static void declare(Library library) {
     // The number keeps two equal expressions from being taken for one.
     library.add("numbered_draw(T, int4) T", row -> row.value(0));
+    // In a load, these mark what the binder took from the session, and guard a cast to a time.
+    library.add("session_value(T) T", row -> row.value(0));
+    library.add("without_time_word(T) T", row -> withoutTimeWord(row.value(0)));
     // A repeatable sample draws by a row's identity. A file keeps its own name when its store
     // moves.
     library.add(
@@ -136,5 +140,14 @@ final class SystemFunctions {
         return figure + " " + units.get(unit);
       }
     }
+  }
+
+  private static Object withoutTimeWord(Object texts) {
+    if (TimeWords.occurIn(texts.toString())) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "under only_new, this statement can drop a row that a later run might have kept, by a test against the clock: it casts a text such as 'today' to a time. Its file would count as loaded: to accept that, give may_drop_rows => true");
+    }
+    return texts;
   }
 }

@@ -15,7 +15,8 @@ public final class TimeWords {
   private static final Set<StatementContext> MET =
       Collections.newSetFromMap(new MapMaker().weakKeys().makeMap());
 
-  private static final Pattern WORDS = Pattern.compile("(?i)now|today|tomorrow|yesterday");
+  private static final Pattern WORDS =
+      Pattern.compile("(?i)\\b(?:now|today|tomorrow|yesterday)\\b");
 
   private TimeWords() {}
 

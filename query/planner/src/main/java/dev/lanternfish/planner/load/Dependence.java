@@ -33,6 +33,12 @@ record Dependence(Set<On> inputs, Set<Integer> calls) {
     NOW_TEST,
     /** {@code clock_timestamp()}. */
     LIVE_CLOCK,
+    /** A text that is cast to a time, and that only the run shows not to be 'today'. */
+    TEXT_AS_TIME,
+    /** The session's user or settings. */
+    SESSION,
+    /** An equality between the file's row and the target's. */
+    KEY,
     /** Any other volatile function. */
     CHANCE,
     MODEL
@@ -60,6 +66,11 @@ record Dependence(Set<On> inputs, Set<Integer> calls) {
 
   Dependence without(On... some) {
     return new Dependence(Sets.difference(inputs, Set.of(some)).immutableCopy(), calls);
+  }
+
+  /** The same for a match with the target. Without a key, it is a look-up like any other. */
+  Dependence matched() {
+    return isOnAny(On.KEY) ? without(On.KEY) : and(On.TABLE);
   }
 
   /** The same for a value that is true or false. A path that meets the target is only a key. */

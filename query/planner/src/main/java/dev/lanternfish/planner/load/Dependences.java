@@ -17,6 +17,7 @@ import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.load.Dependence.On;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -57,6 +58,8 @@ final class Dependences {
               of(call.arguments()).and(new Dependence(Set.of(On.MODEL), Set.of(call.written())));
           case Term.Call call -> of(call.arguments()).and(ofFunction(call));
           case Term.Special cast when mayCastWordForTime(cast) -> of(cast.arguments()).and(On.NOW);
+          case Term.Special cast when castsUnknownTextToTime(cast) ->
+              of(cast.arguments()).and(On.TEXT_AS_TIME);
           case Term.Special _, Term.Literal _, Term.ModelError _, Term.Let _ ->
               of(term.arguments());
         };
@@ -66,6 +69,9 @@ final class Dependences {
   private static Dependence ofFunction(Term.Call call) {
     if (call.function().equals("clock_timestamp")) {
       return Dependence.on(On.LIVE_CLOCK);
+    }
+    if (call.function().equals("session_value")) {
+      return Dependence.on(On.SESSION);
     }
     if (Terms.isVolatileFunction(call) && !call.function().equals("numbered_draw")) {
       return Dependence.on(On.CHANCE);
@@ -79,14 +85,69 @@ final class Dependences {
 
   /** Whether it casts a constant text that may be a word such as 'today'. */
   private static boolean mayCastWordForTime(Term.Special cast) {
-    if (!(Logic.is(cast, Expr.Form.CAST) || Logic.is(cast, Expr.Form.ASSIGN))
-        || category(cast) != Category.DATETIME) {
+    if (!castsToTime(cast)) {
       return false;
     }
     Term text = cast.arguments().getFirst();
     return text instanceof Term.Literal literal
         ? literal.value() instanceof String written && TimeWords.occurIn(written)
         : category(text) == Category.STRING && Terms.variables(text).isEmpty();
+  }
+
+  static boolean castsUnknownTextToTime(Term.Special cast) {
+    return castsToTime(cast)
+        && category(cast.arguments().getFirst()) == Category.STRING
+        && !(cast.arguments().getFirst() instanceof Term.Literal)
+        && !mayCastWordForTime(cast);
+  }
+
+  private static boolean castsToTime(Term.Special cast) {
+    return (Logic.is(cast, Expr.Form.CAST) || Logic.is(cast, Expr.Form.ASSIGN))
+        && category(cast) == Category.DATETIME;
+  }
+
+  /** As {@link #of}, for a condition that matches the file's rows with the target's. */
+  Dependence ofMatch(Term condition) {
+    return hasKey(condition) ? of(condition).and(On.KEY) : of(condition);
+  }
+
+  private boolean hasKey(Term test) {
+    List<Term> parts = test.arguments();
+    return switch (test) {
+      // ON false matches no row.
+      case Term.Literal constant -> !constant.equals(Logic.TRUE);
+      case Term.Call call -> call.function().equals("=") && areKeys(parts);
+      case Term.Special special ->
+          switch (special.form()) {
+            case AND -> parts.stream().anyMatch(this::hasKey);
+            case OR -> parts.stream().allMatch(part -> hasKey(part) || areNull(part));
+            case IN -> parts.stream().skip(1).allMatch(one -> areKeys(List.of(parts.get(0), one)));
+            case NOT ->
+                Logic.is(parts.getFirst(), Expr.Form.IS_DISTINCT_FROM)
+                    && areKeys(parts.getFirst().arguments());
+            default -> false;
+          };
+      default -> false;
+    };
+  }
+
+  /** Whether it is the other half of an equality that lets NULL match NULL. */
+  private boolean areNull(Term test) {
+    List<Term> parts = Logic.conjuncts(test);
+    return parts.size() == 2
+        && parts.stream().allMatch(part -> Logic.is(part, Expr.Form.IS_NULL))
+        && areKeys(parts.stream().map(part -> part.arguments().getFirst()).toList());
+  }
+
+  /** Whether one of two values is the target's, and the other the file's. */
+  private boolean areKeys(List<Term> sides) {
+    List<Dependence> both = sides.stream().map(this::of).toList();
+    return both.stream().anyMatch(side -> side.isOnAny(On.TARGET) && !isOfFile(side))
+        && both.stream().anyMatch(side -> isOfFile(side) && !side.isOnAny(On.TARGET));
+  }
+
+  private static boolean isOfFile(Dependence value) {
+    return value.isOnAny(On.CONTENT, On.PATH);
   }
 
   private static Category category(Term term) {
@@ -147,7 +208,7 @@ final class Dependences {
     }
     return switch (rel) {
       case Rel.Filter filter ->
-          defineMatches(filter.input()).map(rows -> rows.and(of(filter.condition())));
+          defineMatches(filter.input()).map(rows -> rows.and(ofMatch(filter.condition())));
       case Rel.Compute compute -> defineOverMatches(compute.input(), compute.assignments());
       case Rel.Aggregate distinct when distinct.calls().isEmpty() && !distinct.keys().isEmpty() ->
           defineOverMatches(distinct.input(), distinct.keys());

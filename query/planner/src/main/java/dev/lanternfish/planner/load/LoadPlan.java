@@ -16,7 +16,6 @@ import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.load.Dependence.On;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -61,10 +60,13 @@ public final class LoadPlan {
     Dependence dropping = drops.dropping();
     if (dropping.isOnAny(On.TABLE, On.TARGET)) {
       return Optional.of(
-          "a look-up in a table (a LEFT JOIN keeps the row, as does WHEN NOT MATCHED THEN INSERT, and NOT EXISTS may skip the rows that the target has)");
+          "a look-up in a table (a LEFT JOIN keeps the row, as does WHEN NOT MATCHED THEN INSERT, and NOT EXISTS may skip the rows that the target has under an equal key)");
     }
     if (dropping.isOnAny(On.NOW, On.LIVE_CLOCK)) {
       return Optional.of("a test against the clock (one of a folder lets the file wait)");
+    }
+    if (dropping.isOnAny(On.SESSION)) {
+      return Optional.of("a test against the session's user or settings (write the value instead)");
     }
     if (dropping.isOnAny(On.OTHER_ROWS)) {
       return Optional.of("a comparison with other new rows (DISTINCT ON may drop duplicates)");
@@ -102,7 +104,7 @@ public final class LoadPlan {
         spine.rebuild(
             (node, rebuilt) ->
                 node instanceof Rel.Scan ? rowsOf(chosen) : drops.withoutChoosing(node, rebuilt));
-    return files.mayDropRows() ? write : requiring(drops.dropping().calls(), write);
+    return files.mayDropRows() ? write : guarded(drops.dropping(), write);
   }
 
   /** Where the rows repeat a folder's column, one that fails what its file passed is an error. */
@@ -150,9 +152,12 @@ public final class LoadPlan {
         Stream.concat(scan.positions().stream(), Stream.of(source.columns().size() - 1)).toList());
   }
 
-  /** A row must not be dropped for good because its answer is missing this time. */
-  private static Query requiring(Set<Integer> calls, Query write) {
-    if (calls.isEmpty()) {
+  /**
+   * A row must not be dropped for good because its answer is missing this time, or because a text
+   * turns out to be a word such as 'today'.
+   */
+  private static Query guarded(Dependence dropping, Query write) {
+    if (dropping.calls().isEmpty() && !dropping.isOnAny(On.TEXT_AS_TIME)) {
       return write;
     }
     var whole =
@@ -161,18 +166,24 @@ public final class LoadPlan {
                 new Rel.Compute(write.rel(), assigned(write)),
                 each ->
                     Rels.rewrite(
-                        each, node -> Rels.mapTerms(node, term -> requiring(calls, term))));
+                        each, node -> Rels.mapTerms(node, term -> guarded(dropping, term))));
     return new Query(whole.input(), whole.assignments().stream().map(Assignment::value).toList());
   }
 
-  private static Term requiring(Set<Integer> calls, Term term) {
+  private static Term guarded(Dependence dropping, Term term) {
     return Terms.rewrite(
         term,
         part ->
             switch (part) {
-              case Term.ModelAnswer call when calls.contains(call.written()) -> call.asRequired();
+              case Term.ModelAnswer call when dropping.calls().contains(call.written()) ->
+                  call.asRequired();
+              case Term.Special cast
+                  when dropping.isOnAny(On.TEXT_AS_TIME)
+                      && Dependences.castsUnknownTextToTime(cast) ->
+                  cast.mapArguments(
+                      text -> new Term.Call("without_time_word", List.of(text), text.type()));
               case Term.Subquery inner ->
-                  new Term.Subquery(inner.kind(), inner.query(), requiring(calls, inner.value()));
+                  new Term.Subquery(inner.kind(), inner.query(), guarded(dropping, inner.value()));
               default -> part;
             });
   }

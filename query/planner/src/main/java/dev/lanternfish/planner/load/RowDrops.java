@@ -167,7 +167,10 @@ final class RowDrops {
     if (!isLeft) {
       follow(index + 1);
     }
-    Dependence partner = rows.tested().and(of(join.condition()));
+    Dependence partner =
+        matches.isPresent()
+            ? rows.tested().and(dependences.ofMatch(join.condition())).matched()
+            : rows.tested().and(of(join.condition()));
     if (isInner) {
       drops(partner);
     } else {
@@ -236,7 +239,7 @@ final class RowDrops {
             && test.arguments().getFirst() instanceof Term.Subquery match
             && match.kind() == Term.Subquery.Kind.ANY
             && match.value().equals(Logic.TRUE)
-        ? dependences.defineMatches(match.query()).map(rows -> rows.without(On.TARGET))
+        ? dependences.defineMatches(match.query()).map(rows -> rows.matched().without(On.TARGET))
         : Optional.empty();
   }
 

@@ -46,7 +46,12 @@ final class CatalogCallBinder {
         List<@Nullable Object> values = new ArrayList<>();
         arguments.forEach(
             argument -> values.add(typing.constant(argument, "an argument of " + name)));
-        Term value = new Term.Literal(computed.resultType(), computed.body().apply(values));
+        Term value =
+            scope
+                .findings()
+                .newFiles()
+                .showingSession(
+                    new Term.Literal(computed.resultType(), computed.body().apply(values)));
         // A grouping set may lack this call, which must then be told from an equal constant.
         yield scope.level().hasSeveralSets()
                 && (scope.clause() == Clause.GROUP_BY || scope.clause().followsGrouping())

@@ -135,6 +135,19 @@ final class NewFiles {
         : value;
   }
 
+  /** A value that the session gave. In a load it is marked, for the same check. */
+  Term showingSession(Term.Literal value) {
+    return source.calls.isEmpty()
+        ? value
+        : new Term.Call("session_value", List.of(value), value.type());
+  }
+
+  /** Whether that check must see a constant term, which may read the session or the clock. */
+  boolean mustShow(Term term) {
+    return !source.calls.isEmpty()
+        && (term instanceof Term.Call || term.arguments().stream().anyMatch(this::mustShow));
+  }
+
   private static Map<String, Flow> define(With with, Map<String, Flow> outer) {
     if (with.items().isEmpty()) {
       return outer;

@@ -13,16 +13,19 @@ import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.QueryExpression;
 import java.util.List;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A query's OFFSET and LIMIT. */
 final class RowCounts {
   private final Typing typing;
+  private final NewFiles newFiles;
   private final Term offset;
   private final Term count;
 
   RowCounts(QueryExpression.Limits limits, Scope scope) {
     this.typing = scope.typing();
+    this.newFiles = scope.findings().newFiles();
     this.offset = bind(limits.offset(), "OFFSET", scope);
     this.count = bind(limits.count(), "LIMIT", scope);
   }
@@ -43,7 +46,9 @@ final class RowCounts {
 
   /** Whether both are known before the query runs. */
   boolean areConstant() {
-    return typing.isDescribing() || (Typing.isConstant(offset) && Typing.isConstant(count));
+    return typing.isDescribing()
+        || Stream.of(offset, count)
+            .allMatch(term -> Typing.isConstant(term) && !newFiles.mustShow(term));
   }
 
   long offset() {

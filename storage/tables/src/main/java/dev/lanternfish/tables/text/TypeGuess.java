@@ -39,7 +39,8 @@ public final class TypeGuess {
           "(?!\\d+[eE]\\d)(?:-|\\+(?=\\d*\\.))?(?:0|[1-9]\\d*|(?=\\.\\d))(\\.\\d+)?([eE][-+]?\\d{1,3})?");
 
   private static final Pattern SHORTENED =
-      Pattern.compile("-?[1-9][.,]?(?<fraction>(?<=[.,])\\d+|)E\\+0?(?<exponent>1[1-9]|[2-9]\\d)");
+      Pattern.compile(
+          "-?[1-9][.,]?(?<fraction>(?<=[.,])\\d+|)(?:E|e(?=\\+0?1[1-8]))\\+0?(?<exponent>1[1-9]|[2-9]\\d)");
 
   /** How other programs write a missing value. It is no evidence that a column is text. */
   private static final Pattern MISSING = Pattern.compile("(?i)null|\\\\N|#?n/?a|nan|none|-");
@@ -193,10 +194,11 @@ public final class TypeGuess {
 
   /**
    * Whether this is how a spreadsheet saves a whole number of twelve digits or more, as 3.60001E+11
-   * for 360001234567, with its last digits left out.
+   * for 360001234567, with its last digits left out. Programs write floats with a small e, and such
+   * ids once they have passed through them, so that counts only up to the size of a bigint.
    */
   public static boolean isShortened(String field) {
-    if (field.length() > MAX_SHORTENED_LENGTH || !field.contains("E+")) {
+    if (field.length() > MAX_SHORTENED_LENGTH || field.indexOf('+') < 0) {
       return false;
     }
     Matcher number = SHORTENED.matcher(field.strip());

@@ -278,6 +278,18 @@ class FileColumnsTest {
   }
 
   @Test
+  void notNullStopsARenameToANameThatTheTableKnows() throws Exception {
+    String load = over("INSERT INTO t (id, body) SELECT id, body FROM @", "json", ONLY_NEW);
+    sql.run("ALTER TABLE t ALTER body SET NOT NULL");
+    arrive("1", "{'id': 1, 'body': 'a', 'text': 'a'}");
+    sql.run(load);
+    arrive("2", "{'id': 2, 'text': 'b'}");
+    assertFails(sql, load, "23502");
+    sql.run(load.replace("SELECT id, body", "SELECT id, text"));
+    assertThat(stored("body")).isEqualTo("a b");
+  }
+
+  @Test
   void aKeyThatIsRenamedBeyondTheSampleOfAFirstLoadFails() throws Exception {
     arrive("1", "{'id': 1, 'body': 'a'}~{'id': 2, 'text': 'b'}");
     for (String key : List.of("body", "text")) {
@@ -558,6 +570,8 @@ class FileColumnsTest {
       strings = {
         "3.60001E+11",
         "3,60001E+11",
+        "3.60001e+11",
+        "1.2345678901234568e+18",
         "4E+11",
         " 3.60001E+11 ",
         "3.60001E+011",

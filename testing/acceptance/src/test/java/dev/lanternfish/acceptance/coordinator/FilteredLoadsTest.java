@@ -6,7 +6,6 @@ import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -189,17 +188,64 @@ class FilteredLoadsTest {
     assertThat(load("")).containsExactly(1);
   }
 
-  @KnownBug(value = "Z5252", failure = "Expecting code to raise a throwable")
   @ParameterizedTest
   @ValueSource(
       strings = {
         "id::text = current_setting('application_name')",
         "id::text = current_user",
+        "id::text = (SELECT me FROM (SELECT session_user) s (me))",
+        "id > 0 AND (id > 9 OR pg_has_role('admin', 'member'))",
+        "id IN (SELECT generate_series(1, 3) LIMIT length(current_user) % 2)",
+        "date '1000-01-01' + 365000 * id::int < coalesce(nullif(id::text, id::text), 'today')::date",
+        "date '1000-01-01' + 365000 * id::int < ALL (SELECT x::date FROM unnest('{ToDay}'::text[]) x)",
+        "date '1000-01-01' + 365000 * id::int < ALL (ARRAY[CASE WHEN id > 0 THEN 'today' END]::text[]::date[])",
         "date '1000-01-01' + 365000 * id::int < (SELECT x::date FROM (VALUES ('today')) v(x))"
       })
   void aTestAgainstTheSessionDropsNoRowUnlessThatIsDeclared(String test) throws Exception {
     arriveDays(1, 3);
-    assertFails(sql, spelled(INSERT + "@ WHERE " + test), "0A000");
+    assertFails(sql, spelled(INSERT + "@ WHERE " + test), "0A000")
+        .hasMessageContaining("may_drop_rows");
+    assertThat(load("")).containsExactly(1, 2, 3);
+    arriveDays(4, 4);
+    run(INSERT + "~ WHERE " + test);
+  }
+
+  @Test
+  void theSessionMayChooseFilesAndGiveValues() throws Exception {
+    arriveDays(1, 3);
+    sql.run("SET application_name = '2'");
+    String name = "current_setting('application_name')::int";
+    assertThat(run("INSERT INTO t SELECT 10 * %s FROM @ WHERE day = %<s".formatted(name)))
+        .containsExactly(20);
+    assertThat(load("")).containsExactly(1, 3, 20);
+  }
+
+  @Test
+  void aRowsOwnTextIsATimeUnlessItNamesTheClock() throws Exception {
+    String test = "WHERE nullif(due, 'unknown')::date > '2999-01-01'";
+    arrive("a.csv", "id,due\n1,2999-01-02\n2,unknown\n3,unknown");
+    assertThat(load(test)).containsExactly(1);
+    arrive("b.csv", "id,due\n4,tomorrow");
+    assertFails(sql, spelled(INSERT + "@ " + test), "0A000").hasMessageContaining("the clock");
+    assertThat(load("")).containsExactly(1, 4);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        INSERT + "(SELECT * FROM @) n WHERE NOT EXISTS (SELECT FROM t)",
+        INSERT + "@ n WHERE id > 9 OR NOT EXISTS (SELECT FROM t WHERE t.id = 7)",
+        INSERT + "@ n WHERE NOT EXISTS (SELECT FROM t WHERE t.id >= n.id)",
+        INSERT + "@ n WHERE NOT EXISTS (SELECT FROM t WHERE t.id = n.id OR t.id > 5)",
+        INSERT + "@ n WHERE NOT EXISTS (SELECT FROM t WHERE id = id AND n.id > 0)",
+        "INSERT INTO t SELECT n.id FROM @ n LEFT JOIN t ON true WHERE t.id IS NULL",
+        "MERGE INTO t USING @ n ON t.id > n.id WHEN NOT MATCHED THEN INSERT VALUES (n.id)"
+      })
+  void theTargetHasARowOnlyUnderAnEqualKey(String statement) throws Exception {
+    arriveDays(1, 3);
+    sql.run("INSERT INTO t VALUES (7)");
+    assertFails(sql, spelled(statement), "0A000").hasMessageContaining("equal key");
+    assertThat(run(statement.replace("@", "~"))).containsExactly(7);
   }
 
   @Test
@@ -264,6 +310,10 @@ class FilteredLoadsTest {
         "MERGE INTO t USING @ n ON t.id = n.id WHEN MATCHED AND shop > t.id THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (n.id)",
         "MERGE INTO t USING ~ n ON t.id = shop + 1 WHEN MATCHED THEN DELETE",
         "INSERT INTO t SELECT id FROM @ n WHERE NOT EXISTS (SELECT FROM t WHERE t.id IS NOT DISTINCT FROM shop AND t.id = n.id)",
+        INSERT
+            + "@ n WHERE NOT EXISTS (SELECT FROM t WHERE (t.id, t.id) = (n.id, shop) OR t.id IN (n.id, -n.id))",
+        INSERT
+            + "@ n WHERE NOT EXISTS (SELECT FROM t WHERE t.id = n.id OR (t.id IS NULL AND n.id IS NULL))",
         "INSERT INTO t SELECT id FROM @ EXCEPT SELECT DISTINCT id FROM t",
         "INSERT INTO t SELECT n.id FROM @ n LEFT JOIN t USING (id) WHERE t.id IS NULL",
         "INSERT INTO t SELECT id FROM @ EXCEPT TABLE t"

@@ -73,6 +73,8 @@ class LoadOracleTest {
                   "k IN (SELECT k FROM customers)",
                   "f.k NOT IN (SELECT k FROM t WHERE v = 3)",
                   "due < clock_timestamp()",
+                  "v <> length(current_user) % 4",
+                  "NOT EXISTS (SELECT FROM t WHERE t.v > f.v)",
                   "v = 0 OR EXISTS (SELECT FROM t WHERE t.k = f.k)",
                   "NOT EXISTS (SELECT FROM t WHERE t.k = f.k AND t.k NOT IN (TABLE customers))",
                   "v + random() >= 1"),
