@@ -1,5 +1,7 @@
 package dev.lanternfish.server;
 
+import dev.lanternfish.server.cache.CachePeers;
+import dev.lanternfish.server.cache.CacheErasure;
 import com.google.common.io.Closer;
 import dev.lanternfish.calls.CallRehearsal;
 import dev.lanternfish.calls.CallService;
@@ -178,6 +180,13 @@ public final class Node implements AutoCloseable {
     storage.eraseCopiesWith(keys -> CacheErasure.erase(rpc, cluster.membership(), keys));
 
     if (sql == null) {
+      if (dataCache != RangeCache.NONE) {
+        CachePeers peers = own(new CachePeers(rpc, storage, dataCache));
+        // Without a cache it still relays for others, who cannot know that it has none.
+        if (config.dataDiskBytes() > 0) {
+          cluster.membership().onChange(now -> peers.shareAmong(now.activeWorkers().stream().map(Member::peer).toList()));
+        }
+      }
       drain = this::drainWorker;
       join();
     } else {

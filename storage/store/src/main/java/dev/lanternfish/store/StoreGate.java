@@ -79,7 +79,7 @@ final class StoreGate {
   static final class Turn {
     final CompletableFuture<Void> granted = new CompletableFuture<>();
     private final @Nullable Account account;
-    private final long bytes;
+    private long bytes;
     private Slot slot = Slot.NONE;
 
     private Turn(@Nullable Account account, long bytes) {
@@ -168,6 +168,21 @@ final class StoreGate {
 
   /** Makes a request on this thread, when its turn comes. */
   void pass(Kind kind, long bytes, Runnable request) {
+    passUpTo(
+        kind,
+        bytes,
+        () -> {
+          request.run();
+          return bytes;
+        });
+  }
+
+  /**
+   * The same for a request that may shrink while it waits.
+   *
+   * @param request returns its size in the end, or 0 if it was not made
+   */
+  void passUpTo(Kind kind, long bytes, LongSupplier request) {
     if (Requester.current().orElse(null) instanceof Requester requester) {
       pass(requester, kind, bytes, request);
       return;
@@ -185,7 +200,7 @@ final class StoreGate {
     }
   }
 
-  private void pass(@Nullable Requester requester, Kind kind, long bytes, Runnable request) {
+  private void pass(@Nullable Requester requester, Kind kind, long bytes, LongSupplier request) {
     Turn turn = ask(requester == null ? null : requester.statement(), bytes);
     long start = nanos.getAsLong();
     Kind outcome = Kind.OTHER;
@@ -200,10 +215,21 @@ final class StoreGate {
           throw new SqlException(SqlState.QUERY_CANCELED, "the task has ended");
         }
       }
-      request.run();
-      outcome = kind;
+      long made = request.getAsLong();
+      if (made < bytes) {
+        shrink(turn, made);
+      }
+      outcome = made == 0 && bytes > 0 ? Kind.OTHER : kind;
     } finally {
       end(turn, outcome, nanos.getAsLong() - start);
+    }
+  }
+
+  private synchronized void shrink(Turn turn, long bytes) {
+    double charged = turn.units();
+    turn.bytes = bytes;
+    if (turn.account != null) {
+      turn.account.units -= charged - (bytes == 0 ? 0 : turn.units());
     }
   }
 

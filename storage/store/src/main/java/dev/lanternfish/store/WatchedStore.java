@@ -1,5 +1,7 @@
 package dev.lanternfish.store;
 
+import java.util.function.ToLongFunction;
+import java.util.function.BiConsumer;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
@@ -188,14 +190,32 @@ public final class WatchedStore implements ObjectStore {
 
   @Override
   public Reader open(String key) {
+    return reader(key, (bytes, read) -> inTurn(StoreGate.Kind.READ, bytes, read));
+  }
+
+  /**
+   * Waits for a turn to read so many bytes of an object that must exist. By then, less may be
+   * needed.
+   *
+   * @param read makes at most one request, and returns its size or else 0
+   */
+  public void readInTurn(String key, long bytes, ToLongFunction<Reader> read) {
+    try (Reader reader =
+        new InsistentReader(this, key, () -> reader(key, (_, request) -> request.run()))) {
+      if (store.isRemote()) {
+        gate.passUpTo(StoreGate.Kind.READ, bytes, () -> read.applyAsLong(reader));
+      } else {
+        var _ = read.applyAsLong(reader);
+      }
+    }
+  }
+
+  private Reader reader(String key, BiConsumer<Integer, Runnable> turns) {
     Reader reader = store.open(key);
     return new Reader() {
       @Override
       public void readFully(long position, byte[] buffer, int offset, int length) {
-        inTurn(
-            StoreGate.Kind.READ,
-            length,
-            () -> tell(() -> reader.readFully(position, buffer, offset, length)));
+        turns.accept(length, () -> tell(() -> reader.readFully(position, buffer, offset, length)));
       }
 
       @Override

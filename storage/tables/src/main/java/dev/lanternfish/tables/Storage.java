@@ -1,5 +1,7 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.tables.schema.ScannedSchema;
+import dev.lanternfish.tables.io.SharedRanges;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
@@ -77,6 +79,7 @@ public final class Storage implements Scanner, AutoCloseable {
   private final Locations locations;
   private final MetadataFiles metadata;
   private final PositionDeletes deletes;
+  private final SharedRanges sharedRanges;
   private final ParquetFiles parquet;
   private final TableScanner tableScanner;
   private final RowFinder rowFinder;
@@ -106,7 +109,8 @@ public final class Storage implements Scanner, AutoCloseable {
     this.store = new WatchedStore(store);
     locations = new Locations(this.store, s3);
     metadata = new MetadataFiles(locations);
-    parquet = new ParquetFiles(locations, cache);
+    sharedRanges = new SharedRanges(this.store, cache);
+    parquet = new ParquetFiles(locations, cache == RangeCache.NONE ? null : sharedRanges);
     FileEstimator estimator = new FileEstimator(parquet);
     deletes = new PositionDeletes(locations, parquet);
     locationFiles = new ConfinedFiles(store, locations, node);
@@ -154,6 +158,23 @@ public final class Storage implements Scanner, AutoCloseable {
     long first = groups.isEmpty() ? 0 : groups.getFirst().fileRowCountOffset();
     long end = first + groups.stream().mapToLong(BlockMetadata::rowCount).sum();
     return RoaringBitmap.bitmapOfRange(first, end);
+  }
+
+  public SharedRanges sharedRanges() {
+    return sharedRanges;
+  }
+
+  /**
+   * The schemas with which another node can read these scans' splits without the tables' metadata.
+   * Does not block.
+   */
+  public List<ScannedSchema> schemasOf(List<Scan> scans) {
+    return tableScanner.schemas().of(scans.stream().map(scan -> ofCopy(scan).source()).toList());
+  }
+
+  /** Takes what {@link #schemasOf} gave on another node. Does not block. */
+  public void receive(List<ScannedSchema> schemas) {
+    tableScanner.schemas().receive(schemas);
   }
 
   public IndexFiles indexFiles() {

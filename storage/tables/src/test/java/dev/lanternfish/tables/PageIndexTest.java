@@ -20,7 +20,6 @@ import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.tables.io.Locations;
-import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.parquet.Channel;
 import dev.lanternfish.tables.parquet.FileColumn;
 import dev.lanternfish.tables.parquet.Footer;
@@ -231,7 +230,7 @@ class PageIndexTest {
 
   @Test
   void rowsAreReadByTheirPositions() {
-    ParquetFiles parquet = new ParquetFiles(new Locations(STORE, S3Settings.NONE), RangeCache.NONE);
+    ParquetFiles parquet = new ParquetFiles(new Locations(STORE, S3Settings.NONE));
     Scan scan = scanAll(TICKETS.table().source(), null);
     ScanSource.File file = TICKETS.storage.splits(scan).getFirst().file();
     Footer footer = parquet.footer(file);
@@ -263,7 +262,7 @@ class PageIndexTest {
             .orElseThrow();
     byte[] sound = STORE.get(key).orElseThrow();
     var ids =
-        new ParquetFiles(new Locations(STORE, S3Settings.NONE), RangeCache.NONE)
+        new ParquetFiles(new Locations(STORE, S3Settings.NONE))
             .footer(new ScanSource.File(STORE.uri(key), sound.length, 0))
             .rowGroups()
             .getFirst()

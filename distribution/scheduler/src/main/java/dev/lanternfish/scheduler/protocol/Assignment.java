@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.protocol;
 
+import dev.lanternfish.tables.schema.ScannedSchema;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.exec.memory.Reserve;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.List;
  * @param fewRows whether its result is too small for its client to hold it up
  * @param slack how many rows more than are wanted a model predicate may have undecided
  * @param turns the order in which the scans start if there is no room for them all at once
+ * @param schemas those of the tables that the tasks scan
  */
 public record Assignment(
     long id,
@@ -23,7 +25,8 @@ public record Assignment(
     boolean fewRows,
     long slack,
     List<TaskSpec> tasks,
-    List<Turn> turns) {
+    List<Turn> turns,
+    List<ScannedSchema> schemas) {
   /**
    * A task's place in that order.
    *

@@ -2,6 +2,7 @@ package dev.lanternfish.scheduler.statement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import dev.lanternfish.tables.schema.ScannedSchema;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.memory.Reserve;
@@ -75,6 +76,10 @@ final class Placement {
     return node.equals(statement.node.rpc().self());
   }
 
+  private List<ScannedSchema> schemas() {
+    return statement.node.storage().schemasOf(tasks.stream().flatMap(task -> task.fragment().scan().stream()).toList());
+  }
+
   /** Whether the node admitted the tasks. */
   CompletableFuture<Boolean> prepare(RootTies ties) {
     Assignment assignment =
@@ -87,7 +92,8 @@ final class Placement {
             statement.returnsFewRows(),
             statement.predicateSlack,
             tasks,
-            tasks.size() == 1 ? List.of() : statement.scanOrder);
+            tasks.size() == 1 ? List.of() : statement.scanOrder,
+            isLocal() ? List.of() : schemas());
     return isLocal()
         ? completedFuture(statement.scheduler.host.prepare(assignment, node, ties))
         : statement.node.rpc().call(node, TaskMethods.PREPARE, assignment);

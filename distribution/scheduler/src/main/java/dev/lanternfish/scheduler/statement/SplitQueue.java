@@ -3,6 +3,7 @@ package dev.lanternfish.scheduler.statement;
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.lanternfish.tables.io.FileHomes;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.net.Peer;
@@ -22,10 +23,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A scan's splits, dealt so that a file goes to the worker that has it cached. Each file has a home
- * by rendezvous hashing of the workers' names, on which all coordinators agree, and which changes
- * for few files when a worker comes or goes. No worker waits: one that has read its own splits
- * takes from the worker with most left.
+ * A scan's splits, dealt so that a file goes to its {@linkplain FileHomes home}, which has it cached.
+ * No worker waits: one that has read its own splits takes from the worker with most left, and gets
+ * their bytes from there.
  */
 final class SplitQueue {
   private static final int ALWAYS_WORTHWHILE = 64;
@@ -47,12 +47,12 @@ final class SplitQueue {
       return;
     }
 
-    long[] names = homes.stream().mapToLong(home -> hash(home.name())).toArray();
+    var byFile = new FileHomes<>(homes, Peer::name);
     Map<String, String> homeOfFile = new HashMap<>();
     for (Split split : splits) {
       String home =
           homeOfFile.computeIfAbsent(
-              split.file().uri(), uri -> homes.get(highest(names, hash(uri))).name());
+              split.file().uri(), uri -> byFile.of(uri).name());
       byHome.computeIfAbsent(home, _ -> new ArrayDeque<>()).add(split);
     }
   }
@@ -91,28 +91,14 @@ final class SplitQueue {
     long bytes = splits.stream().flatMap(SplitQueue::parts).mapToLong(Split::length).sum();
     long count = Longs.max(ALWAYS_WORTHWHILE, rows / ROWS_PER_WORKER, bytes / BYTES_PER_WORKER);
     long first =
-        splits.stream().flatMap(SplitQueue::files).mapToLong(SplitQueue::hash).min().orElse(0);
+        splits.stream().flatMap(SplitQueue::files).mapToLong(FileHomes::hash).min().orElse(0);
     Set<Peer> chosen =
         workers.stream()
             .sorted(
-                Comparator.comparingLong(each -> HashCommon.murmurHash3(hash(each.name()) ^ first)))
+                Comparator.comparingLong(each -> HashCommon.murmurHash3(FileHomes.hash(each.name()) ^ first)))
             .limit(count)
             .collect(Collectors.toSet());
     return workers.stream().filter(chosen::contains).toList();
-  }
-
-  private static long hash(String text) {
-    return Hashing.farmHashFingerprint64().hashString(text, UTF_8).asLong();
-  }
-
-  private static int highest(long[] names, long file) {
-    int best = 0;
-    for (int i = 1; i < names.length; i++) {
-      if (HashCommon.murmurHash3(names[i] ^ file) > HashCommon.murmurHash3(names[best] ^ file)) {
-        best = i;
-      }
-    }
-    return best;
   }
 
   @Nullable Split poll(Peer reader) {

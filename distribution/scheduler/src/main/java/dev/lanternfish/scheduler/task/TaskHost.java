@@ -93,6 +93,7 @@ public final class TaskHost implements AutoCloseable {
    * @param ties given only by this node's own statements
    */
   public boolean prepare(Assignment assignment, Peer coordinator, @Nullable RootTies ties) {
+    node.storage().receive(assignment.schemas());
     HostedTasks tasks =
         new HostedTasks(
             new TaskSite(

@@ -15,7 +15,6 @@ import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.PositionDeletes;
 import dev.lanternfish.tables.iceberg.TableEditor;
 import dev.lanternfish.tables.io.Locations;
-import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import java.util.List;
 import java.util.Map;
@@ -102,7 +101,7 @@ public final class Restore {
     TableEditor editor =
         new TableEditor(
             new MetadataFiles(copies),
-            new PositionDeletes(copies, new ParquetFiles(copies, RangeCache.NONE)),
+            new PositionDeletes(copies, new ParquetFiles(copies)),
             new FileNames(catalog, false));
     var deletes = new ConcurrentHashMap<Set<String>, Supplier<DeleteFile>>();
     Map<String, String> moved =

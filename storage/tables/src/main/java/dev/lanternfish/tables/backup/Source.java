@@ -22,7 +22,6 @@ import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableFiles;
 import dev.lanternfish.tables.io.Locations;
-import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.load.LoadRecord;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import java.time.Instant;
@@ -95,7 +94,7 @@ final class Source {
     this.layout = layout;
     Locations locations = Locations.within(store, FileNames::key);
     metadata = new MetadataFiles(locations);
-    parquet = new ParquetFiles(locations, RangeCache.NONE);
+    parquet = new ParquetFiles(locations);
     Optional<Inventory> backup = Inventory.newest(store);
     inventory =
         backup.map(

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.iceberg;
 
+import java.util.Optional;
+import dev.lanternfish.tables.io.Flights;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.SqlException;
@@ -39,6 +41,7 @@ public final class MetadataFiles implements FileIO {
   private final transient Cache<String, TableMetadata> tables =
       CountedCaches.named("table_metadata").maximumSize(CACHED_TABLES).build();
 
+  private final transient Flights<CacheKey<String>, byte[]> flights = new Flights<>();
   private final transient ManifestIndex index = new ManifestIndex(this);
 
   public MetadataFiles(Locations locations) {
@@ -58,6 +61,11 @@ public final class MetadataFiles implements FileIO {
     return metadata == null ? parse(uri) : metadata;
   }
 
+  /** The same, unless that would take a request. */
+  Optional<TableMetadata> knownTable(String uri) {
+    return Optional.ofNullable(tables.policy().getIfPresentQuietly(uri));
+  }
+
   /**
    * Names a metadata file as it is now. Another engine may drop a table and reuse its file names,
    * so the name that is planned with, and that workers remember, includes a hash of the content.
@@ -72,6 +80,15 @@ public final class MetadataFiles implements FileIO {
 
   private static String pinned(String uri, byte[] content) {
     return uri + "#" + Hashing.murmur3_128().hashBytes(content);
+  }
+
+  private byte[] loadUnlessCached(CacheKey<String> key) {
+    byte[] content = contents.policy().getIfPresentQuietly(key);
+    if (content == null) {
+      content = load(key.file());
+      contents.put(key, content);
+    }
+    return content;
   }
 
   private byte[] load(String name) {
@@ -122,10 +139,10 @@ public final class MetadataFiles implements FileIO {
 
   @Override
   public InputFile newInputFile(String uri) {
-    byte[] content = contents.getIfPresent(cacheKey(uri));
+    CacheKey<String> key = cacheKey(uri);
+    byte[] content = contents.getIfPresent(key);
     if (content == null) {
-      content = load(uri);
-      contents.put(cacheKey(uri), content);
+      content = flights.share(key, () -> loadUnlessCached(key));
     }
     return new InMemoryInputFile(PIN.matcher(uri).replaceFirst(""), content);
   }

@@ -2,6 +2,7 @@ package dev.lanternfish.tables.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.Supplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
@@ -92,6 +93,7 @@ public final class TableScanner implements Scanner {
   private final MetadataFiles metadata;
   private final Function<ScanSource.Table, TableMetadata> tables;
   private final SnapshotFiles snapshots;
+  private final SentSchemas schemas;
   private final ParquetFiles parquet;
   private final PositionDeletes positions;
   private final FileEstimator estimator;
@@ -106,8 +108,13 @@ public final class TableScanner implements Scanner {
     this.metadata = metadata;
     this.tables = tables;
     this.snapshots = new SnapshotFiles(metadata);
+    this.schemas = new SentSchemas(metadata);
     this.parquet = parquet;
     this.estimator = estimator;
+  }
+
+  public SentSchemas schemas() {
+    return schemas;
   }
 
   /** The data files that partitions and bounds do not rule out. */
@@ -323,11 +330,13 @@ public final class TableScanner implements Scanner {
   }
 
   private PageSource openFile(Scan scan, Split split, UnaryOperator<List<RowSelection>> narrow) {
-    TableMetadata table = table(scan);
-    TableSchema schema = TableSchema.of(table);
+    Supplier<TableMetadata> table = Suppliers.memoize(() -> table(scan));
+    Optional<TableSchema> sent = schemas.find((ScanSource.Table) scan.source());
+    TableSchema schema = sent.orElseGet(() -> TableSchema.of(table.get()));
+    boolean ours = sent.isPresent() || TableSchema.isOurs(table.get());
     List<FileColumn> columns = locate(table, schema, split.file());
     List<Channel> channels =
-        (TableSchema.isOurs(table)
+        (ours
                 ? RowIdentity.channels(
                     scan, columns, parquet.footer(split.file()), split.file().uri())
                 : Channel.of(scan, columns))
@@ -339,7 +348,7 @@ public final class TableScanner implements Scanner {
                             : channel)
                 .toList();
     Loss loss = ((ScanSource.Table) scan.source()).lossy() ? Loss.ALLOWED : Loss.REFUSED;
-    Expression filter = Pruning.of(scan, schema, List.of(), !TableSchema.isOurs(table));
+    Expression filter = Pruning.of(scan, schema, List.of(), !ours);
     List<RowSelection> rows =
         narrow.apply(parquet.select(scan, split, schema.iceberg(), columns, filter, channels));
     boolean marked = scan.columns().contains(Scan.MARKED);
@@ -354,12 +363,12 @@ public final class TableScanner implements Scanner {
             channels,
             marked,
             loss,
-            (file, id) -> locate(table, file, id),
+            (file, id) -> locate(table.get(), file, id),
             column -> values(table, split, column));
   }
 
   /** Where a column's values come from. It fails only the scans that need that column. */
-  private Channel values(TableMetadata table, Split split, FileColumn column) {
+  private Channel values(Supplier<TableMetadata> table, Split split, FileColumn column) {
     NestedField field = column.field();
     if (column.stored() != null) {
       if (TypeUtil.find(field.type(), type -> UNREADABLE.contains(type.typeId()))
@@ -372,7 +381,7 @@ public final class TableScanner implements Scanner {
     // A file with ids that lacks a column is older than it. An imported one may leave it to its
     // folder.
     if (split.partitionFields().contains(field.fieldId())
-        || (!parquet.footer(split.file()).hasFieldIds() && isIdentityPartition(table, field))) {
+        || (!parquet.footer(split.file()).hasFieldIds() && isIdentityPartition(table.get(), field))) {
       throw SqlException.unsupported(
           "reading column \"%s\" from an Iceberg partition value rather than from the data file"
               .formatted(field.name()));
@@ -390,7 +399,7 @@ public final class TableScanner implements Scanner {
   public TableStatistics statistics(Scan scan) {
     TableMetadata table = table(scan);
     Function<ScanSource.File, List<FileColumn>> locate =
-        file -> locate(table, TableSchema.of(table), file);
+        file -> locate(() -> table, TableSchema.of(table), file);
     List<ManifestSummary> summaries = summaries(scan);
     if (!summaries.isEmpty()) {
       return estimator.estimate(
@@ -432,7 +441,7 @@ public final class TableScanner implements Scanner {
     return tables.apply((ScanSource.Table) scan.source());
   }
 
-  private List<FileColumn> locate(TableMetadata table, TableSchema schema, ScanSource.File file) {
+  private List<FileColumn> locate(Supplier<TableMetadata> table, TableSchema schema, ScanSource.File file) {
     Footer footer = parquet.footer(file);
     return IntStream.range(0, schema.columns().size())
         .mapToObj(i -> find(table, footer, schema.field(i), schema.type(i)))
@@ -447,14 +456,14 @@ public final class TableScanner implements Scanner {
             .filter(Objects::nonNull)
             .findFirst()
             .orElseThrow(() -> SqlException.unsupported("an equality delete on a nested field"));
-    return find(table, parquet.footer(file), field, TableSchema.column(table, field).type());
+    return find(() -> table, parquet.footer(file), field, TableSchema.column(table, field).type());
   }
 
   private static FileColumn find(
-      TableMetadata table, Footer footer, NestedField field, SqlType type) {
+      Supplier<TableMetadata> table, Footer footer, NestedField field, SqlType type) {
     return footer.hasFieldIds()
         ? new FileColumn(field, type, footer.byId(field.fieldId()), null)
-        : FileColumn.mapped(field, type, footer, mapping(table));
+        : FileColumn.mapped(field, type, footer, mapping(table.get()));
   }
 
   /** Files that were imported into a table have names only. */

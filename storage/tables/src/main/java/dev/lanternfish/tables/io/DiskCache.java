@@ -3,6 +3,7 @@ package dev.lanternfish.tables.io;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import com.google.common.primitives.ImmutableIntArray;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
@@ -52,16 +53,31 @@ public final class DiskCache implements RangeCache {
   /** The JDK copies through a native buffer as large as each read or write. */
   private static final int IO_BYTES = 128 << 10;
 
-  private static final Counter HIT_BYTES = counter("hit");
-  private static final Counter MISS_BYTES = counter("miss");
+  /** Each block of a copy has its own checksum, so that a page is read without its whole part. */
+  private static final int BLOCK_BYTES = 16 << 10;
+
+  /** Far longer than a fetch that began before an erasure can take. */
+  private static final Duration REFUSED_AFTER_ERASURE = Duration.ofMinutes(10);
+
+  private static final int MOST_REFUSED_KEYS = 20_000;
+
+  /** While there is room, a part is fetched whole once one byte in so many has been missed. */
+  private static final int EAGERNESS = 4;
+
+  private static final Counter HIT_BYTES =
+      Metrics.counter("lanternfish.data.cache.bytes", "result", "hit");
 
   private record Range(String key, long position, int length) {
+    Range(String key, ByteRange range) {
+      this(key, range.position(), range.length());
+    }
+
     int weight() {
       return Math.max(LEAST_WEIGHT, length);
     }
   }
 
-  private record Copy(long number, int crc) {}
+  private record Copy(long number, ImmutableIntArray crcs) {}
 
   private final Scrambler scrambler = new Scrambler();
   private final Path directory;
@@ -70,8 +86,13 @@ public final class DiskCache implements RangeCache {
   private final Cache<Range, Copy> copies;
   private final Policy.Eviction<Range, Copy> size;
 
-  /** Ranges that were turned away once because the cache was full. */
+  /** Ranges that were turned away once, because the cache was full or they were borrowed. */
   private final Cache<Range, Boolean> turnedAway;
+
+  /** How many bytes of each part were fetched without the rest. */
+  private final Cache<Range, Long> missedOfParts;
+
+  private final Cache<String, Boolean> erased;
 
   private final AtomicLong numbers = new AtomicLong();
   private final AtomicLong diskBytes = new AtomicLong();
@@ -103,38 +124,58 @@ public final class DiskCache implements RangeCache {
                 })
             .build();
     size = copies.policy().eviction().orElseThrow();
-    turnedAway =
+    turnedAway = notes(limitBytes);
+    missedOfParts = notes(limitBytes);
+    erased =
         Caffeine.newBuilder()
             .executor(Runnable::run)
-            .maximumWeight(limitBytes)
-            .<Range, Boolean>weigher((range, _) -> range.weight())
+            .ticker(nanos::getAsLong)
+            .expireAfterWrite(REFUSED_AFTER_ERASURE)
+            .maximumSize(MOST_REFUSED_KEYS)
             .build();
   }
 
-  private static Counter counter(String result) {
-    return Metrics.counter("lanternfish.data.cache.bytes", "result", result);
+  /** Remembers something of as many ranges as the cache could hold. */
+  private static <V> Cache<Range, V> notes(long limitBytes) {
+    return Caffeine.newBuilder()
+        .executor(Runnable::run)
+        .maximumWeight(limitBytes)
+        .<Range, V>weigher((range, _) -> range.weight())
+        .build();
   }
 
   @Override
-  public @Nullable Slice get(String key, long position, int length) {
-    Range range = new Range(key, position, length);
-    Copy copy = copies.getIfPresent(range);
+  public boolean has(String key, ByteRange range) {
+    return copies.asMap().containsKey(new Range(key, range));
+  }
+
+  @Override
+  public @Nullable Slice get(String key, Excerpt wanted) {
+    Range part = new Range(key, wanted.part());
+    Copy copy = copies.getIfPresent(part);
     if (copy == null) {
       return null;
     }
-    Slice bytes = Slices.allocate(length);
-    if (!read(copy, bytes.byteArray()) || crc(bytes) != copy.crc()) {
-      copies.asMap().remove(range, copy);
+    int start = (int) (wanted.range().position() - part.position());
+    int length = wanted.range().length();
+    int from = start - start % BLOCK_BYTES;
+    int to = Math.min(part.length(), Math.ceilDiv(start + length, BLOCK_BYTES) * BLOCK_BYTES);
+    Slice blocks = Slices.allocate(to - from);
+    if (!read(copy, from, blocks.byteArray())
+        || !crcs(blocks)
+            .equals(copy.crcs().subArray(from / BLOCK_BYTES, Math.ceilDiv(to, BLOCK_BYTES)))) {
+      copies.asMap().remove(part, copy);
       return null;
     }
     HIT_BYTES.increment(length);
-    return bytes;
+    return blocks.slice(start - from, length);
   }
 
-  private boolean read(Copy copy, byte[] bytes) {
-    Cipher cipher = scrambler.forFile(copy.number());
+  private boolean read(Copy copy, int from, byte[] bytes) {
+    Cipher cipher = scrambler.forFile(copy.number(), from);
     byte[] stored = new byte[Math.min(IO_BYTES, bytes.length)];
     try (InputStream in = new FileInputStream(path(copy).toFile())) {
+      in.skipNBytes(from);
       for (int done = 0; done < bytes.length; done += IO_BYTES) {
         int count = Math.min(IO_BYTES, bytes.length - done);
         if (in.readNBytes(stored, 0, count) < count) {
@@ -148,16 +189,53 @@ public final class DiskCache implements RangeCache {
     }
   }
 
+  /** A full cache takes a range at its second miss, so a scan larger than it writes little. */
   @Override
   public void put(String key, long position, Slice bytes) {
-    MISS_BYTES.increment(bytes.length());
     Range range = new Range(key, position, bytes.length());
-    if (!admits(range)) {
-      return;
+    if (hasRoomFor(range) || isRepeated(range)) {
+      write(range, bytes);
     }
-    Copy copy = new Copy(numbers.incrementAndGet(), crc(bytes));
+  }
+
+  @Override
+  public void putIfRepeated(String key, long position, Slice bytes) {
+    Range range = new Range(key, position, bytes.length());
+    if (isRepeated(range) && !copies.asMap().containsKey(range)) {
+      put(key, position, bytes);
+    }
+  }
+
+  /**
+   * In a full cache, the pieces must have cost as many bytes as the whole will. Reads that are
+   * spread over far more than it holds are forgotten before that, and so fetch only their pages.
+   */
+  @Override
+  public boolean isWorthWhole(String key, ByteRange part, long missedBytes) {
+    Range range = new Range(key, part);
+    long missed = missedOfParts.asMap().merge(range, missedBytes, Long::sum);
+    if (missed < part.length() && (missed < part.length() / EAGERNESS || !hasRoomFor(range))) {
+      return false;
+    }
+    missedOfParts.invalidate(range);
+    turnedAway.put(range, true);
+    return true;
+  }
+
+  private boolean hasRoomFor(Range range) {
+    size.setMaximum(
+        Math.min(limitBytes, (long) ((freeBytes.getAsLong() + diskBytes.get()) * DISK_SHARE)));
+    return size.weightedSize().orElseThrow() + range.weight() <= size.getMaximum();
+  }
+
+  private boolean isRepeated(Range range) {
+    return range.weight() <= size.getMaximum() && turnedAway.asMap().put(range, true) != null;
+  }
+
+  private void write(Range range, Slice bytes) {
+    Copy copy = new Copy(numbers.incrementAndGet(), crcs(bytes));
     diskBytes.addAndGet(range.length());
-    Cipher cipher = scrambler.forFile(copy.number());
+    Cipher cipher = scrambler.forFile(copy.number(), 0);
     byte[] stored = new byte[Math.min(IO_BYTES, bytes.length())];
     try (OutputStream out = create(path(copy))) {
       for (int done = 0; done < bytes.length(); done += IO_BYTES) {
@@ -172,15 +250,10 @@ public final class DiskCache implements RangeCache {
       return;
     }
     copies.put(range, copy);
-  }
-
-  /** A full cache takes a range at its second miss, so a scan larger than it writes little. */
-  private boolean admits(Range range) {
-    long most =
-        Math.min(limitBytes, (long) ((freeBytes.getAsLong() + diskBytes.get()) * DISK_SHARE));
-    size.setMaximum(most);
-    return size.weightedSize().orElseThrow() + range.weight() <= most
-        || (range.weight() <= most && turnedAway.asMap().put(range, true) != null);
+    // An erasure notes its keys before it looks for copies, so one of the two sees the other.
+    if (erased.asMap().containsKey(range.key())) {
+      copies.invalidate(range);
+    }
   }
 
   private static OutputStream create(Path file) throws IOException {
@@ -192,7 +265,17 @@ public final class DiskCache implements RangeCache {
   }
 
   @Override
+  public void discard(String key) {
+    deleteCopies(Set.of(key));
+  }
+
+  @Override
   public void erase(Set<String> keys) {
+    keys.forEach(key -> erased.put(key, true));
+    deleteCopies(keys);
+  }
+
+  private void deleteCopies(Set<String> keys) {
     copies.asMap().keySet().removeIf(range -> keys.contains(range.key()));
   }
 
@@ -220,7 +303,12 @@ public final class DiskCache implements RangeCache {
     return directory.resolve(Long.toString(copy.number()));
   }
 
-  private static int crc(Slice bytes) {
-    return Crc32c.of(bytes.byteArray(), bytes.byteArrayOffset(), bytes.length());
+  private static ImmutableIntArray crcs(Slice bytes) {
+    var crcs = ImmutableIntArray.builder(Math.ceilDiv(bytes.length(), BLOCK_BYTES));
+    for (int from = 0; from < bytes.length(); from += BLOCK_BYTES) {
+      int length = Math.min(BLOCK_BYTES, bytes.length() - from);
+      crcs.add(Crc32c.of(bytes.byteArray(), bytes.byteArrayOffset() + from, length));
+    }
+    return crcs.build();
   }
 }

@@ -9,12 +9,28 @@ public interface RangeCache extends AutoCloseable {
   RangeCache NONE =
       new RangeCache() {
         @Override
-        public @Nullable Slice get(String key, long position, int length) {
+        public boolean has(String key, ByteRange range) {
+          return false;
+        }
+
+        @Override
+        public @Nullable Slice get(String key, Excerpt wanted) {
           return null;
         }
 
         @Override
         public void put(String key, long position, Slice bytes) {}
+
+        @Override
+        public void putIfRepeated(String key, long position, Slice bytes) {}
+
+        @Override
+        public boolean isWorthWhole(String key, ByteRange part, long missedBytes) {
+          return false;
+        }
+
+        @Override
+        public void discard(String key) {}
 
         @Override
         public void erase(Set<String> keys) {}
@@ -23,12 +39,24 @@ public interface RangeCache extends AutoCloseable {
         public void clear() {}
       };
 
-  /** The bytes that were put for this very range, if they are still there. */
-  @Nullable Slice get(String key, long position, int length);
+  /** Whether this very range was put, and is still there. */
+  boolean has(String key, ByteRange range);
+
+  /** Cuts the range from the bytes that were put for its part, if they are still there. */
+  @Nullable Slice get(String key, Excerpt wanted);
 
   void put(String key, long position, Slice bytes);
 
-  /** Deletes all copies from these objects. */
+  /** Takes bytes that another node keeps too, if they were offered before. */
+  void putIfRepeated(String key, long position, Slice bytes);
+
+  /** Notes that some bytes of a part were missed, and says whether to fetch and put all of it. */
+  boolean isWorthWhole(String key, ByteRange part, long missedBytes);
+
+  /** Deletes all copies from an object, since one may be damaged. */
+  void discard(String key);
+
+  /** Deletes all copies from these objects, and refuses those that are still on their way. */
   void erase(Set<String> keys);
 
   /** Deletes all copies. */

@@ -23,14 +23,18 @@ final class Scrambler {
     key = new SecretKeySpec(secret, "AES");
   }
 
-  /** No two files may have one number. */
-  Cipher forFile(long number) {
+  /**
+   * No two files may have one number.
+   *
+   * @param position where in the file to start, which is a multiple of 16
+   */
+  Cipher forFile(long number, int position) {
     try {
       Cipher cipher = Cipher.getInstance("AES/CTR/NoPadding");
       cipher.init(
           Cipher.ENCRYPT_MODE,
           key,
-          new IvParameterSpec(ByteBuffer.allocate(BLOCK_BYTES).putLong(number).array()));
+          new IvParameterSpec(ByteBuffer.allocate(BLOCK_BYTES).putLong(number).putLong(position / BLOCK_BYTES).array()));
       return cipher;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);

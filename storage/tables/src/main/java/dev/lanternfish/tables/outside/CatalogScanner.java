@@ -14,7 +14,6 @@ import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.PositionDeletes;
 import dev.lanternfish.tables.iceberg.TableScanner;
 import dev.lanternfish.tables.io.Locations;
-import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.parquet.FileEstimator;
 import dev.lanternfish.tables.parquet.LazyPage;
 import dev.lanternfish.tables.parquet.ParquetFiles;
@@ -62,7 +61,7 @@ public final class CatalogScanner implements Scanner {
                 confinement.check(
                     folders.requireOf(requireNonNull(READING.get()), confinement.checkNew(file))),
             () -> requireNonNull(READING.get()).identity());
-    var parquet = new ParquetFiles(files, RangeCache.NONE);
+    var parquet = new ParquetFiles(files);
     tables =
         new TableScanner(
             new MetadataFiles(files),

@@ -3,6 +3,7 @@ package dev.lanternfish.tables.parquet;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import dev.lanternfish.tables.io.ByteRange;
 import dev.lanternfish.core.Crc32c;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
@@ -82,19 +83,37 @@ public final class Checksums {
     return Optional.of(checksums);
   }
 
-  /** Reads the whole blocks around a range, and fails if one of them has changed. */
-  Slice readVerified(ObjectStore.Reader file, long position, int length, String uri) {
-    long end = position + length;
-    long from = position - position % BLOCK_BYTES;
-    long to = Math.max(end, Math.min(covered, Math.ceilDiv(end, BLOCK_BYTES) * BLOCK_BYTES));
-    byte[] bytes = read(file, from, Math.toIntExact(to - from)).array();
-    for (long start = from; start < Math.min(to, covered); start += BLOCK_BYTES) {
+  /** The whole blocks around a range, which are what can be checked. */
+  ByteRange around(ByteRange range) {
+    return ByteRange.between(
+        range.position() - range.position() % BLOCK_BYTES,
+        Math.max(
+            range.end(), Math.min(covered, Math.ceilDiv(range.end(), BLOCK_BYTES) * BLOCK_BYTES)));
+  }
+
+  /** Whether the bytes of a range that {@link #around} gave are as they were written. */
+  boolean match(ByteRange range, Slice bytes) {
+    for (long start = range.position();
+        start < Math.min(range.end(), covered);
+        start += BLOCK_BYTES) {
+      int offset = bytes.byteArrayOffset() + (int) (start - range.position());
       int size = (int) Math.min(BLOCK_BYTES, covered - start);
-      if (Crc32c.of(bytes, (int) (start - from), size) != blocks[(int) (start / BLOCK_BYTES)]) {
-        throw StoreException.damaged(uri, null);
+      if (Crc32c.of(bytes.byteArray(), offset, size) != blocks[(int) (start / BLOCK_BYTES)]) {
+        return false;
       }
     }
-    return Slices.wrappedBuffer(bytes, (int) (position - from), length);
+    return true;
+  }
+
+  /** Reads the whole blocks around a range, and fails if one of them has changed. */
+  Slice readVerified(ObjectStore.Reader file, long position, int length, String uri) {
+    ByteRange wanted = new ByteRange(position, length);
+    ByteRange whole = around(wanted);
+    Slice bytes = readUnverified(file, whole.position(), whole.length());
+    if (!match(whole, bytes)) {
+      throw StoreException.damaged(uri, null);
+    }
+    return wanted.cutFrom(whole, bytes);
   }
 
   static Slice readUnverified(ObjectStore.Reader file, long position, int length) {

@@ -2,6 +2,8 @@ package dev.lanternfish.tables.parquet;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.tables.io.Excerpt;
+import dev.lanternfish.tables.io.ByteRange;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.trino.memory.context.LocalMemoryContext;
@@ -18,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The bytes of one column chunk, read from front to back. It is cut into parts, which are the same
  * for every query and are what the cache holds. A part is read when it is first needed, and if it
- * must come from the store, the parts near it come in the same request. A reader that wants few
+ * must come from elsewhere, the parts near it come in the same request. A reader that wants few
  * pages fetches just those beforehand.
  */
 final class ChunkBytes {
@@ -32,7 +34,7 @@ final class ChunkBytes {
   private int freedParts;
 
   private static final class Part {
-    final DiskRange range;
+    final ByteRange range;
 
     /** The parts that are fetched together, in the file's order. */
     List<Part> request = List.of(this);
@@ -40,7 +42,7 @@ final class ChunkBytes {
     @Nullable Slice bytes;
     boolean freed;
 
-    Part(DiskRange range) {
+    Part(ByteRange range) {
       this.range = range;
     }
   }
@@ -54,7 +56,7 @@ final class ChunkBytes {
       throw new IllegalArgumentException("a column lies outside the file");
     }
     for (long from = start; from < end; from += PART_BYTES) {
-      parts.add(new Part(new DiskRange(from, Math.min(PART_BYTES, end - from))));
+      parts.add(new Part(ByteRange.between(from, Math.min(from + PART_BYTES, end))));
     }
   }
 
@@ -63,13 +65,13 @@ final class ChunkBytes {
     List<Part> inFileOrder =
         chunks.stream()
             .flatMap(chunk -> chunk.parts.stream())
-            .sorted(Comparator.comparingLong(part -> part.range.offset()))
+            .sorted(Comparator.comparingLong(part -> part.range.position()))
             .toList();
     List<Part> request = new ArrayList<>();
     for (Part part : inFileOrder) {
       if (!request.isEmpty()
-          && (part.range.offset() > request.getLast().range.end() + gapBytes
-              || part.range.end() > request.getFirst().range.offset() + PART_BYTES)) {
+          && (part.range.position() > request.getLast().range.end() + gapBytes
+              || part.range.end() > request.getFirst().range.position() + PART_BYTES)) {
         request = new ArrayList<>();
       }
       request.add(part);
@@ -77,13 +79,21 @@ final class ChunkBytes {
     }
   }
 
-  /** Fetches some pages, given in order, unless their parts are at hand. */
+  /** Fetches some pages, unless their parts are held. One that spans parts comes in pieces. */
   void fetchPages(List<DiskRange> wanted) {
-    List<DiskRange> missing =
-        wanted.stream().filter(page -> !isAtHand(parts.get(partAt(page.offset())))).toList();
-    List<Slice> fetched = file.readCached(missing);
+    List<Excerpt> missing = new ArrayList<>();
+    for (DiskRange page : wanted) {
+      for (int i = partAt(page.offset()); i <= partAt(page.end() - 1); i++) {
+        ByteRange part = parts.get(i).range;
+        if (parts.get(i).bytes == null) {
+          long from = Math.max(page.offset(), part.position());
+          missing.add(new Excerpt(ByteRange.between(from, Math.min(page.end(), part.end())), part));
+        }
+      }
+    }
+    List<Slice> fetched = file.readPages(missing);
     for (int i = 0; i < missing.size(); i++) {
-      pages.put(missing.get(i).offset(), fetched.get(i));
+      pages.put(missing.get(i).range().position(), fetched.get(i));
     }
     memory.setBytes(wanted.stream().mapToLong(DiskRange::length).sum());
   }
@@ -118,11 +128,14 @@ final class ChunkBytes {
     int index = partAt(position);
     freePartsBefore(index);
     Part part = parts.get(index);
-    if (!isAtHand(part)) {
-      fetch(part.request.stream().filter(each -> each.bytes == null && !each.freed).toList());
+    if (part.bytes == null) {
+      fetch(
+          file.isAtHand(part.range)
+              ? List.of(part)
+              : part.request.stream().filter(each -> each.bytes == null && !each.freed).toList());
     }
     memory.setBytes(part.range.length());
-    return rest(requireNonNull(part.bytes), position - part.range.offset());
+    return rest(requireNonNull(part.bytes), position - part.range.position());
   }
 
   private static Slice rest(Slice bytes, long from) {
@@ -136,20 +149,10 @@ final class ChunkBytes {
     return (int) ((position - start) / PART_BYTES);
   }
 
-  private boolean isAtHand(Part part) {
-    if (part.bytes == null) {
-      part.bytes = file.cached(part.range);
-    }
-    return part.bytes != null;
-  }
-
   private void fetch(List<Part> request) {
-    long from = request.getFirst().range.offset();
-    long to = request.stream().mapToLong(part -> part.range.end()).max().orElseThrow();
-    Slice all = file.readFully(from, (int) (to - from));
-    for (Part part : request) {
-      part.bytes = all.slice((int) (part.range.offset() - from), (int) part.range.length());
-      file.keep(part.range.offset(), part.bytes);
+    List<Slice> fetched = file.readParts(request.stream().map(part -> part.range).toList());
+    for (int i = 0; i < request.size(); i++) {
+      request.get(i).bytes = fetched.get(i);
     }
   }
 

@@ -1,8 +1,9 @@
 package dev.lanternfish.tables.parquet;
 
+import java.util.List;
+import dev.lanternfish.tables.io.ByteRange;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
-import io.trino.parquet.DiskRange;
 import io.trino.parquet.metadata.ColumnChunkMetadata;
 import io.trino.parquet.metadata.IndexReference;
 import java.io.IOException;
@@ -51,7 +52,8 @@ final class PageIndexes {
             || length > MOST_BYTES
         ? NONE
         : new PageIndexes(
-            span.getMin(), file.readCached(new DiskRange(span.getMin(), length)).copy());
+            span.getMin(),
+            file.readParts(List.of(new ByteRange(span.getMin(), (int) length))).getFirst().copy());
   }
 
   int retainedBytes() {

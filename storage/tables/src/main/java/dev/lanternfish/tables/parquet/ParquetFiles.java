@@ -2,6 +2,10 @@ package dev.lanternfish.tables.parquet;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import org.jspecify.annotations.Nullable;
+import dev.lanternfish.tables.io.SharedRanges;
+import dev.lanternfish.tables.io.Excerpt;
+import dev.lanternfish.tables.io.ByteRange;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
@@ -19,7 +23,6 @@ import dev.lanternfish.tables.io.CountedCaches;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.io.Locations.CacheKey;
-import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.text.Loss;
@@ -65,7 +68,7 @@ public final class ParquetFiles {
   private static final int CACHED_INDEX_BYTES = 16 << 20;
 
   private final Locations locations;
-  private final RangeCache cache;
+  private final @Nullable SharedRanges shared;
   private final Cache<CacheKey<ScanSource.File>, Footer> footers =
       CountedCaches.named("footers")
           .maximumWeight(CACHED_COLUMN_CHUNKS)
@@ -101,8 +104,13 @@ public final class ParquetFiles {
               (key, read) -> key.file().uri().length() + read.retainedBytes())
           .build();
 
-  public ParquetFiles(Locations locations, RangeCache cache) {
-    this.cache = cache;
+  /** Reads every file from its store. */
+  public ParquetFiles(Locations locations) {
+    this(locations, null);
+  }
+
+  public ParquetFiles(Locations locations, @Nullable SharedRanges shared) {
+    this.shared = shared;
     this.locations = locations;
   }
 
@@ -131,7 +139,7 @@ public final class ParquetFiles {
             ? usual
             : largeInUse.getIfPresent(cacheKey(file));
     if (footer == null) {
-      footer = readFooter(file, cacheFor(file));
+      footer = readSharedFooter(file);
       footers.put(cacheKey(file), footer);
     }
     return footer;
@@ -178,7 +186,7 @@ public final class ParquetFiles {
 
   /** Reads every byte of a file. Without checksums, it shows only that the footer is sound. */
   public void verify(ScanSource.File file, Consumer<byte[]> content) {
-    try (StoreDataSource source = open(file, readFooter(file, RangeCache.NONE))) {
+    try (StoreDataSource source = open(file, readFooter(file))) {
       for (long start = 0; start < file.bytes(); start += VERIFIED_AT_ONCE) {
         int length = (int) Math.min(VERIFIED_AT_ONCE, file.bytes() - start);
         content.accept(source.readFully(start, length).getBytes());
@@ -189,29 +197,52 @@ public final class ParquetFiles {
   StoreDataSource open(ScanSource.File file, Footer footer) {
     Location location = locations.resolve(file);
     if (smallFiles.getIfPresent(file) instanceof Slice whole) {
-      return new StoreDataSource(
-          new InMemory(whole), location, file, footer.checksums(), cacheFor(file));
+      return new StoreDataSource(new InMemory(whole), location, file, footer.checksums(), null);
     }
-    return new StoreDataSource(location.open(), location, file, footer.checksums(), cacheFor(file));
+    return new StoreDataSource(
+        location.open(), location, file, footer.checksums(), sharedFor(file));
   }
 
   /** Only a table's files are certain never to change under their names. */
-  private RangeCache cacheFor(ScanSource.File file) {
-    return locations.isTableFile(file.uri()) ? cache : RangeCache.NONE;
+  private @Nullable SharedRanges sharedFor(ScanSource.File file) {
+    return locations.isTableFile(file.uri()) ? shared : null;
   }
 
-  private Footer readFooter(ScanSource.File file, RangeCache tails) {
+  /** If the caches' copy is not sound, the store has the last word. */
+  private Footer readSharedFooter(ScanSource.File file) {
+    if (sharedFor(file) instanceof SharedRanges ranges) {
+      String key = locations.resolve(file).key();
+      try {
+        return readFooter(
+            file, range -> ranges.read(key, List.of(Excerpt.whole(range))).getFirst());
+      } catch (SqlException e) {
+        if (e.state() != SqlState.DATA_CORRUPTED) {
+          throw e;
+        }
+        ranges.discard(key);
+      }
+    }
+    return readFooter(file);
+  }
+
+  private Footer readFooter(ScanSource.File file) {
+    try (ObjectStore.Reader reader = locations.resolve(file).open()) {
+      return readFooter(
+          file, range -> Checksums.readUnverified(reader, range.position(), range.length()));
+    }
+  }
+
+  private Footer readFooter(ScanSource.File file, Function<ByteRange, Slice> bytes) {
     ParquetReaderOptions options = StoreDataSource.options().build();
     Location location = locations.resolve(file);
-    try (ObjectStore.Reader reader = location.open();
-        var step = new LargeStep(4)) {
-      TailReader tail = new TailReader(reader, file.bytes(), tails, location.key());
+    try (var step = new LargeStep(4)) {
+      TailReader tail = new TailReader(bytes, file.bytes());
       Optional<Checksums> checksums = Checksums.read(tail, file.bytes(), file.uri());
       if (checksums.isEmpty() && location.promisesChecksums()) {
         throw StoreException.damaged(file.uri(), null);
       }
       StoreDataSource source =
-          new StoreDataSource(tail, location, file, checksums, RangeCache.NONE);
+          new StoreDataSource(tail, location, file, checksums, null);
       step.expect(HEAP_PER_FOOTER_BYTE * footerBytes(tail, file.bytes()));
       if (largeInUse.getIfPresent(cacheKey(file)) instanceof Footer readMeanwhile) {
         return readMeanwhile;
@@ -221,7 +252,6 @@ public final class ParquetFiles {
               MetadataReader.readFooter(source, options, Optional.empty(), Optional.empty()),
               checksums,
               file.uri());
-      tail.keep();
       if (weight(footer) > CACHED_COLUMN_CHUNKS / 16) {
         largeInUse.put(cacheKey(file), footer);
       }
@@ -230,11 +260,18 @@ public final class ParquetFiles {
         lastOversize.put(cacheKey(file), footer);
       }
       if (isSmall(file)) {
-        smallFiles.put(file, tail.bytes());
+        keepIfSound(file, tail.bytes(), checksums);
       }
       return footer;
     } catch (IOException | RuntimeException e) {
       throw failure(file, e);
+    }
+  }
+
+  /** Damage outside the footer is left for the reader of those rows, who can ask the store. */
+  private void keepIfSound(ScanSource.File file, Slice whole, Optional<Checksums> checksums) {
+    if (checksums.isEmpty() || checksums.get().match(new ByteRange(0, whole.length()), whole)) {
+      smallFiles.put(file, whole);
     }
   }
 

@@ -1,11 +1,16 @@
 package dev.lanternfish.tables.parquet;
 
+import com.google.common.collect.Lists;
+import java.util.ArrayList;
+import dev.lanternfish.tables.io.SharedRanges;
+import dev.lanternfish.tables.io.RangeFetch;
+import dev.lanternfish.tables.io.Excerpt;
+import dev.lanternfish.tables.io.ByteRange;
 import com.google.common.collect.ListMultimap;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Requests;
 import dev.lanternfish.tables.io.Location;
-import dev.lanternfish.tables.io.RangeCache;
 import io.airlift.slice.Slice;
 import io.airlift.units.DataSize;
 import io.trino.memory.context.AggregatedMemoryContext;
@@ -23,27 +28,27 @@ import org.jspecify.annotations.Nullable;
 final class StoreDataSource implements ParquetDataSource {
   static final int FOOTER_READ_BYTES = 112 << 10;
 
-  /** Over a network, this many unwanted bytes cost less than one more request. */
-  private static final int REMOTE_GAP_BYTES = 512 << 10;
-
   private final ObjectStore.Reader reader;
   private final Location location;
   private final ScanSource.File file;
   private final Optional<Checksums> checksums;
-  private final RangeCache cache;
+  private final @Nullable SharedRanges shared;
   private final boolean remote;
 
+  /**
+   * @param shared null if the file is not cached
+   */
   StoreDataSource(
       ObjectStore.Reader reader,
       Location location,
       ScanSource.File file,
       Optional<Checksums> checksums,
-      RangeCache cache) {
+      @Nullable SharedRanges shared) {
     this.reader = reader;
     this.location = location;
     this.file = file;
     this.checksums = checksums;
-    this.cache = cache;
+    this.shared = shared;
     remote = location.isRemote();
   }
 
@@ -77,31 +82,71 @@ final class StoreDataSource implements ParquetDataSource {
 
   /** How many unwanted bytes cost as much as one more request. */
   int gapBytes() {
-    return remote ? REMOTE_GAP_BYTES : Checksums.BLOCK_BYTES;
+    return remote ? RangeFetch.GAP_BYTES : Checksums.BLOCK_BYTES;
   }
 
-  @Nullable Slice cached(DiskRange range) {
-    return cache.get(location.key(), range.offset(), (int) range.length());
+  /** Whether a part can be had without a request to the store or to another node. */
+  boolean isAtHand(ByteRange part) {
+    return shared != null && shared.isAtHand(location.key(), asCached(Excerpt.whole(part)));
   }
 
-  void keep(long position, Slice bytes) {
-    cache.put(location.key(), position, bytes);
-  }
-
-  Slice readCached(DiskRange range) {
-    Slice bytes = cached(range);
-    if (bytes == null) {
-      bytes = readFully(range.offset(), Math.toIntExact(range.length()));
-      keep(range.offset(), bytes);
-    }
-    return bytes;
+  /** Reads parts that lie close together, in the file's order, with at most one request. */
+  List<Slice> readParts(List<ByteRange> parts) {
+    return readShared(Lists.transform(parts, Excerpt::whole))
+        .orElseGet(
+            () -> {
+              ByteRange all =
+                  ByteRange.between(
+                      parts.getFirst().position(),
+                      parts.stream().mapToLong(ByteRange::end).max().orElseThrow());
+              Slice bytes = read(all);
+              return parts.stream().map(part -> part.cutFrom(all, bytes)).toList();
+            });
   }
 
   /** Over a network, the requests are made side by side. */
-  List<Slice> readCached(List<DiskRange> ranges) {
-    return remote
-        ? Requests.map(ranges, this::readCached)
-        : ranges.stream().map(this::readCached).toList();
+  List<Slice> readPages(List<Excerpt> pages) {
+    List<ByteRange> ranges = Lists.transform(pages, Excerpt::range);
+    return readShared(pages)
+        .orElseGet(
+            () ->
+                remote
+                    ? Requests.map(ranges, this::read)
+                    : ranges.stream().map(this::read).toList());
+  }
+
+  private Slice read(ByteRange range) {
+    return readFully(range.position(), range.length());
+  }
+
+  /** Empty unless the caches give sound bytes. The store then has the last word. */
+  private Optional<List<Slice>> readShared(List<Excerpt> wanted) {
+    if (shared == null) {
+      return Optional.empty();
+    }
+    List<Excerpt> asked = wanted.stream().map(this::asCached).toList();
+    List<Slice> given = shared.read(location.key(), asked);
+    List<Slice> cut = new ArrayList<>();
+    for (int i = 0; i < asked.size(); i++) {
+      ByteRange blocks = asked.get(i).range();
+      if (checksums.isPresent() && !checksums.get().match(blocks, given.get(i))) {
+        shared.discard(location.key());
+        return Optional.empty();
+      }
+      cut.add(wanted.get(i).range().cutFrom(blocks, given.get(i)));
+    }
+    return Optional.of(cut);
+  }
+
+  /** Caches hold whole blocks of the checksums, and the file's tail as one part. */
+  private Excerpt asCached(Excerpt wanted) {
+    ByteRange part = around(wanted.part());
+    ByteRange tail = TailReader.range(file.bytes());
+    return new Excerpt(around(wanted.range()), tail.contains(part) ? tail : part);
+  }
+
+  private ByteRange around(ByteRange range) {
+    return checksums.isPresent() ? checksums.get().around(range) : range;
   }
 
   @Override

@@ -51,7 +51,7 @@ class DiskCacheTest {
 
   /** Reads as a scan does, and says whether it was a hit. */
   private boolean read(int number) {
-    Slice found = cache.get("file" + number, 0, RANGE);
+    Slice found = cache.get("file" + number, Excerpt.whole(new ByteRange(0, RANGE)));
     if (found == null) {
       cache.put("file" + number, 0, content(number));
       return false;
@@ -116,7 +116,7 @@ class DiskCacheTest {
     assertThat(read(1)).isTrue();
     nanos.addAndGet(Duration.ofHours(2).toNanos());
 
-    assertThat(cache.get("file1", 0, RANGE)).isNull();
+    assertThat(cache.get("file1", Excerpt.whole(new ByteRange(0, RANGE)))).isNull();
     assertThat(files()).isEmpty();
   }
 
@@ -127,7 +127,7 @@ class DiskCacheTest {
 
     assertThat(Files.readString(files().getFirst().toPath(), StandardCharsets.ISO_8859_1))
         .doesNotContain("erased row");
-    assertThat(cache.get("file", 0, rows.length())).isEqualTo(rows);
+    assertThat(cache.get("file", Excerpt.whole(new ByteRange(0, rows.length())))).isEqualTo(rows);
   }
 
   @Test

@@ -1,4 +1,4 @@
-package dev.lanternfish.server;
+package dev.lanternfish.server.cache;
 
 import com.google.common.collect.Lists;
 import dev.lanternfish.cluster.Cluster;
@@ -17,7 +17,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Makes the nodes delete their copies of the files that are collected. */
-final class CacheErasure {
+public final class CacheErasure {
   private static final Logger LOG = LoggerFactory.getLogger(CacheErasure.class);
   private static final int KEYS_IN_A_REQUEST = 500;
 
@@ -28,7 +28,7 @@ final class CacheErasure {
 
   private CacheErasure() {}
 
-  static void serve(Rpc rpc, RangeCache cache) {
+  public static void serve(Rpc rpc, RangeCache cache) {
     rpc.handleBlocking(
         ERASE,
         (_, request) -> {
@@ -38,7 +38,7 @@ final class CacheErasure {
   }
 
   /** A node hears of no erasure while it is no member, so it then keeps no copy. */
-  static Periodic clearWhileDropped(Cluster cluster, RangeCache cache) {
+  public static Periodic clearWhileDropped(Cluster cluster, RangeCache cache) {
     Membership membership = cluster.membership();
     var dropped = new AtomicBoolean();
     membership.onChange(
@@ -60,7 +60,7 @@ final class CacheErasure {
   }
 
   /** Waits until each node has answered or failed to, and says whether all answered. */
-  static boolean erase(Rpc rpc, Membership membership, List<String> keys) {
+  public static boolean erase(Rpc rpc, Membership membership, List<String> keys) {
     List<Keys> requests =
         Lists.partition(
                 keys.stream().filter(key -> key.endsWith(".parquet")).toList(), KEYS_IN_A_REQUEST)

@@ -1,0 +1,69 @@
+package dev.lanternfish.tables.iceberg;
+
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.google.common.base.Suppliers;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.tables.schema.ScannedSchema;
+import dev.lanternfish.tables.schema.TableSchema;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+
+/**
+ * Passes the schemas of our tables from a coordinator to its workers. A schema that is missing on
+ * either side only costs the worker a read of the metadata file.
+ */
+public final class SentSchemas {
+  private static final int MOST_COLUMNS = 20_000;
+
+  private record Received(int columns, Supplier<TableSchema> schema) {}
+
+  private final MetadataFiles metadata;
+  private final Cache<String, Received> received =
+      Caffeine.newBuilder()
+          .maximumWeight(MOST_COLUMNS)
+          // Under a feed most are used once, and the newest must not have to displace those.
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .<String, Received>weigher((_, each) -> each.columns())
+          .build();
+
+  SentSchemas(MetadataFiles metadata) {
+    this.metadata = metadata;
+  }
+
+  public List<ScannedSchema> of(List<ScanSource> sources) {
+    return sources.stream()
+        .flatMap(SentSchemas::location)
+        .distinct()
+        .flatMap(
+            location ->
+                metadata
+                    .knownTable(location)
+                    .filter(TableSchema::isOurs)
+                    .map(table -> ScannedSchema.of(location, TableSchema.of(table)))
+                    .stream())
+        .toList();
+  }
+
+  public void receive(List<ScannedSchema> schemas) {
+    for (ScannedSchema each : schemas) {
+      var _ =
+          received.get(
+              each.metadataLocation(),
+              _ -> new Received(each.columns().size(), Suppliers.memoize(each::parse)));
+    }
+  }
+
+  Optional<TableSchema> find(ScanSource source) {
+    return location(source).findAny().map(received::getIfPresent).map(each -> each.schema().get());
+  }
+
+  private static Stream<String> location(ScanSource source) {
+    return source instanceof ScanSource.Table table && table.namesFilesUniquely()
+        ? Stream.of(table.metadataLocation())
+        : Stream.empty();
+  }
+}
