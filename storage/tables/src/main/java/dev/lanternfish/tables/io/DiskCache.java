@@ -61,7 +61,9 @@ public final class DiskCache implements RangeCache {
 
   private static final int MOST_REFUSED_KEYS = 20_000;
 
-  /** While there is room, a part is fetched whole once one byte in so many has been missed. */
+  /**
+   * While there is room, a part is fetched whole once several reads have missed one byte in so many.
+   */
   private static final int EAGERNESS = 4;
 
   private static final Counter HIT_BYTES =
@@ -214,7 +216,8 @@ public final class DiskCache implements RangeCache {
   public boolean isWorthWhole(String key, ByteRange part, long missedBytes) {
     Range range = new Range(key, part);
     long missed = missedOfParts.asMap().merge(range, missedBytes, Long::sum);
-    if (missed < part.length() && (missed < part.length() / EAGERNESS || !hasRoomFor(range))) {
+    boolean busy = missed > missedBytes && missed >= part.length() / EAGERNESS;
+    if (missed < part.length() && !(busy && hasRoomFor(range))) {
       return false;
     }
     missedOfParts.invalidate(range);

@@ -31,9 +31,6 @@ public final class RangeFetch implements AutoCloseable {
   /** A request takes neighbouring parts up to 2 MB, and the checksums' blocks at their ends. */
   private static final int MOST_REQUEST_BYTES = (2 << 20) + (64 << 10);
 
-  /** A part of this size costs little more than any piece of it. */
-  private static final int SMALL_PART_BYTES = 128 << 10;
-
   private static final Counter MISS_BYTES =
       Metrics.counter("lanternfish.data.cache.bytes", "result", "miss");
 
@@ -61,7 +58,6 @@ public final class RangeFetch implements AutoCloseable {
   private void chooseUnits(ByteRange part, List<Excerpt> missing) {
     long bytes = missing.stream().mapToLong(each -> each.range().length()).sum();
     if (bytes >= part.length()
-        || part.length() <= SMALL_PART_BYTES
         || node.flights.has(new Unit(key, part))
         || node.cache.isWorthWhole(key, part, bytes)) {
       wholeParts.add(part);
