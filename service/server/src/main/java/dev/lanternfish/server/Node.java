@@ -1,7 +1,5 @@
 package dev.lanternfish.server;
 
-import dev.lanternfish.server.cache.CachePeers;
-import dev.lanternfish.server.cache.CacheErasure;
 import com.google.common.io.Closer;
 import dev.lanternfish.calls.CallRehearsal;
 import dev.lanternfish.calls.CallService;
@@ -26,6 +24,8 @@ import dev.lanternfish.scheduler.statement.Scheduler;
 import dev.lanternfish.scheduler.task.NodeServices;
 import dev.lanternfish.scheduler.task.Rehearsal;
 import dev.lanternfish.scheduler.task.TaskHost;
+import dev.lanternfish.server.cache.CacheErasure;
+import dev.lanternfish.server.cache.CachePeers;
 import dev.lanternfish.server.console.Console;
 import dev.lanternfish.server.console.GatewayCounters;
 import dev.lanternfish.server.console.GatewayHistory;
@@ -184,7 +184,10 @@ public final class Node implements AutoCloseable {
         CachePeers peers = own(new CachePeers(rpc, storage, dataCache));
         // Without a cache it still relays for others, who cannot know that it has none.
         if (config.dataDiskBytes() > 0) {
-          cluster.membership().onChange(now -> peers.shareAmong(now.activeWorkers().stream().map(Member::peer).toList()));
+          cluster
+              .membership()
+              .onChange(
+                  now -> peers.shareAmong(now.activeWorkers().stream().map(Member::peer).toList()));
         }
       }
       drain = this::drainWorker;

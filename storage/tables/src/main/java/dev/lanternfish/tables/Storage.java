@@ -1,7 +1,5 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.tables.schema.ScannedSchema;
-import dev.lanternfish.tables.io.SharedRanges;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
@@ -37,6 +35,7 @@ import dev.lanternfish.tables.iceberg.TableTotals;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.io.RangeCache;
+import dev.lanternfish.tables.io.SharedRanges;
 import dev.lanternfish.tables.load.LoadedFiles;
 import dev.lanternfish.tables.load.Loads;
 import dev.lanternfish.tables.outside.ConfinedFiles;
@@ -45,6 +44,7 @@ import dev.lanternfish.tables.outside.OutsideCatalogs;
 import dev.lanternfish.tables.parquet.FileEstimator;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import dev.lanternfish.tables.postgres.PostgresTable;
+import dev.lanternfish.tables.schema.ScannedSchema;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.PageSink;
 import dev.lanternfish.tables.spi.PageSource;

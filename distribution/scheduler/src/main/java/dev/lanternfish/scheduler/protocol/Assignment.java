@@ -1,8 +1,8 @@
 package dev.lanternfish.scheduler.protocol;
 
-import dev.lanternfish.tables.schema.ScannedSchema;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.exec.memory.Reserve;
+import dev.lanternfish.tables.schema.ScannedSchema;
 import java.util.List;
 
 /**

@@ -2,7 +2,6 @@ package dev.lanternfish.scheduler.statement;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import dev.lanternfish.tables.schema.ScannedSchema;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.memory.Reserve;
@@ -14,6 +13,7 @@ import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
 import dev.lanternfish.scheduler.task.RootTies;
+import dev.lanternfish.tables.schema.ScannedSchema;
 import dev.lanternfish.tables.spi.Split;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +77,10 @@ final class Placement {
   }
 
   private List<ScannedSchema> schemas() {
-    return statement.node.storage().schemasOf(tasks.stream().flatMap(task -> task.fragment().scan().stream()).toList());
+    return statement
+        .node
+        .storage()
+        .schemasOf(tasks.stream().flatMap(task -> task.fragment().scan().stream()).toList());
   }
 
   /** Whether the node admitted the tasks. */

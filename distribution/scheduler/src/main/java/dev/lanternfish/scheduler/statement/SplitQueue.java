@@ -1,12 +1,10 @@
 package dev.lanternfish.scheduler.statement;
 
 import static com.google.common.base.Preconditions.checkState;
-import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.lanternfish.tables.io.FileHomes;
-import com.google.common.hash.Hashing;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.tables.io.FileHomes;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.spi.SplitGroup;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -23,9 +21,9 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A scan's splits, dealt so that a file goes to its {@linkplain FileHomes home}, which has it cached.
- * No worker waits: one that has read its own splits takes from the worker with most left, and gets
- * their bytes from there.
+ * A scan's splits, dealt so that a file goes to its {@linkplain FileHomes home}, which has it
+ * cached. No worker waits: one that has read its own splits takes from the worker with most left,
+ * and gets their bytes from there.
  */
 final class SplitQueue {
   private static final int ALWAYS_WORTHWHILE = 64;
@@ -50,9 +48,7 @@ final class SplitQueue {
     var byFile = new FileHomes<>(homes, Peer::name);
     Map<String, String> homeOfFile = new HashMap<>();
     for (Split split : splits) {
-      String home =
-          homeOfFile.computeIfAbsent(
-              split.file().uri(), uri -> byFile.of(uri).name());
+      String home = homeOfFile.computeIfAbsent(split.file().uri(), uri -> byFile.of(uri).name());
       byHome.computeIfAbsent(home, _ -> new ArrayDeque<>()).add(split);
     }
   }
@@ -95,7 +91,8 @@ final class SplitQueue {
     Set<Peer> chosen =
         workers.stream()
             .sorted(
-                Comparator.comparingLong(each -> HashCommon.murmurHash3(FileHomes.hash(each.name()) ^ first)))
+                Comparator.comparingLong(
+                    each -> HashCommon.murmurHash3(FileHomes.hash(each.name()) ^ first)))
             .limit(count)
             .collect(Collectors.toSet());
     return workers.stream().filter(chosen::contains).toList();

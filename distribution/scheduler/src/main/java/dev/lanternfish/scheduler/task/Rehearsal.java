@@ -102,7 +102,16 @@ public final class Rehearsal {
     Json.read(
         Json.write(
             new Assignment(
-                0, STATEMENT, false, 0, Reserve.NONE, true, 0, List.of(task), List.of(), storage.schemasOf(List.of(scan)))),
+                0,
+                STATEMENT,
+                false,
+                0,
+                Reserve.NONE,
+                true,
+                0,
+                List.of(task),
+                List.of(),
+                storage.schemasOf(List.of(scan)))),
         Assignment.class);
 
     StageKey.of(fragment, List.of(storage.splits(scan)), 1);

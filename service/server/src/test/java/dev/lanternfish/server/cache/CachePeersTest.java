@@ -45,8 +45,7 @@ class CachePeersTest {
 
   private static void sideBySide(int count, IntConsumer work) {
     IntStream.range(0, count)
-        .mapToObj(
-            i -> CompletableFuture.runAsync(() -> work.accept(i), Thread.ofPlatform()::start))
+        .mapToObj(i -> CompletableFuture.runAsync(() -> work.accept(i), Thread.ofPlatform()::start))
         .toList()
         .forEach(CompletableFuture::join);
   }

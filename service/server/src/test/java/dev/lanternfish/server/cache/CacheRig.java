@@ -2,7 +2,6 @@ package dev.lanternfish.server.cache;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.tables.io.RangeCache;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.Requester;
@@ -22,6 +21,7 @@ import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Tables;
 import dev.lanternfish.tables.Transaction;
 import dev.lanternfish.tables.io.DiskCache;
+import dev.lanternfish.tables.io.RangeCache;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.spi.PageSink;
 import dev.lanternfish.tables.spi.PageSource;
@@ -92,7 +92,8 @@ final class CacheRig implements AutoCloseable {
           random.nextBytes(body);
           ROWS.add(List.of(id, "s" + random.nextInt(5), Base64.getEncoder().encodeToString(body)));
         }
-        try (PageSink sink = COORDINATOR.sink(transaction.table(NAME).orElseThrow().writeTarget())) {
+        try (PageSink sink =
+            COORDINATOR.sink(transaction.table(NAME).orElseThrow().writeTarget())) {
           Lists.partition(ROWS.subList(first, ROWS.size()), 1_000)
               .forEach(some -> sink.append(Values.page(TYPES, some)));
           transaction.append(NAME, sink.finish());

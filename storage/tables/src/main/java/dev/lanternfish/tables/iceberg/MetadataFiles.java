@@ -1,17 +1,17 @@
 package dev.lanternfish.tables.iceberg;
 
-import java.util.Optional;
-import dev.lanternfish.tables.io.Flights;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.CountedCaches;
+import dev.lanternfish.tables.io.Flights;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.io.Locations.CacheKey;
 import java.io.ByteArrayOutputStream;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
 import org.apache.iceberg.TableMetadata;

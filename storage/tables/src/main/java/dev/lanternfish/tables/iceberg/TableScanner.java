@@ -2,7 +2,6 @@ package dev.lanternfish.tables.iceberg;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.function.Supplier;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Suppliers;
@@ -37,6 +36,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -381,7 +381,8 @@ public final class TableScanner implements Scanner {
     // A file with ids that lacks a column is older than it. An imported one may leave it to its
     // folder.
     if (split.partitionFields().contains(field.fieldId())
-        || (!parquet.footer(split.file()).hasFieldIds() && isIdentityPartition(table.get(), field))) {
+        || (!parquet.footer(split.file()).hasFieldIds()
+            && isIdentityPartition(table.get(), field))) {
       throw SqlException.unsupported(
           "reading column \"%s\" from an Iceberg partition value rather than from the data file"
               .formatted(field.name()));
@@ -441,7 +442,8 @@ public final class TableScanner implements Scanner {
     return tables.apply((ScanSource.Table) scan.source());
   }
 
-  private List<FileColumn> locate(Supplier<TableMetadata> table, TableSchema schema, ScanSource.File file) {
+  private List<FileColumn> locate(
+      Supplier<TableMetadata> table, TableSchema schema, ScanSource.File file) {
     Footer footer = parquet.footer(file);
     return IntStream.range(0, schema.columns().size())
         .mapToObj(i -> find(table, footer, schema.field(i), schema.type(i)))

@@ -3,12 +3,12 @@ package dev.lanternfish.tables.io;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
-import com.google.common.primitives.ImmutableIntArray;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
 import com.github.benmanes.caffeine.cache.Scheduler;
 import com.google.common.annotations.VisibleForTesting;
+import com.google.common.primitives.ImmutableIntArray;
 import com.google.common.util.concurrent.RateLimiter;
 import dev.lanternfish.core.Crc32c;
 import io.airlift.slice.Slice;
@@ -62,7 +62,8 @@ public final class DiskCache implements RangeCache {
   private static final int MOST_REFUSED_KEYS = 20_000;
 
   /**
-   * While there is room, a part is fetched whole once several reads have missed one byte in so many.
+   * While there is room, a part is fetched whole once several reads have missed one byte in so
+   * many.
    */
   private static final int EAGERNESS = 4;
 

@@ -34,7 +34,11 @@ final class Scrambler {
       cipher.init(
           Cipher.ENCRYPT_MODE,
           key,
-          new IvParameterSpec(ByteBuffer.allocate(BLOCK_BYTES).putLong(number).putLong(position / BLOCK_BYTES).array()));
+          new IvParameterSpec(
+              ByteBuffer.allocate(BLOCK_BYTES)
+                  .putLong(number)
+                  .putLong(position / BLOCK_BYTES)
+                  .array()));
       return cipher;
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException(e);

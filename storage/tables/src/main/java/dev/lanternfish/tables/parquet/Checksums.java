@@ -3,10 +3,10 @@ package dev.lanternfish.tables.parquet;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
-import dev.lanternfish.tables.io.ByteRange;
 import dev.lanternfish.core.Crc32c;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
+import dev.lanternfish.tables.io.ByteRange;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import java.nio.ByteBuffer;

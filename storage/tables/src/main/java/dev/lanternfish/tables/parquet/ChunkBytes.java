@@ -2,8 +2,8 @@ package dev.lanternfish.tables.parquet;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lanternfish.tables.io.Excerpt;
 import dev.lanternfish.tables.io.ByteRange;
+import dev.lanternfish.tables.io.Excerpt;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.trino.memory.context.LocalMemoryContext;

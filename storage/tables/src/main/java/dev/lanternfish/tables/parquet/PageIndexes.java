@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.parquet;
 
-import java.util.List;
 import dev.lanternfish.tables.io.ByteRange;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
@@ -9,6 +8,7 @@ import io.trino.parquet.metadata.IndexReference;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Objects;
 import java.util.Optional;

@@ -2,10 +2,6 @@ package dev.lanternfish.tables.parquet;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
-import org.jspecify.annotations.Nullable;
-import dev.lanternfish.tables.io.SharedRanges;
-import dev.lanternfish.tables.io.Excerpt;
-import dev.lanternfish.tables.io.ByteRange;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Scheduler;
@@ -19,10 +15,13 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.StoreException;
+import dev.lanternfish.tables.io.ByteRange;
 import dev.lanternfish.tables.io.CountedCaches;
+import dev.lanternfish.tables.io.Excerpt;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.io.Locations.CacheKey;
+import dev.lanternfish.tables.io.SharedRanges;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.text.Loss;
@@ -50,6 +49,7 @@ import org.apache.iceberg.expressions.ExpressionVisitors;
 import org.apache.parquet.ParquetRuntimeException;
 import org.apache.parquet.schema.GroupType;
 import org.apache.parquet.schema.Type;
+import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
 
 /** Opens Parquet files, and remembers their footers, since a file is read a row group at a time. */
@@ -241,8 +241,7 @@ public final class ParquetFiles {
       if (checksums.isEmpty() && location.promisesChecksums()) {
         throw StoreException.damaged(file.uri(), null);
       }
-      StoreDataSource source =
-          new StoreDataSource(tail, location, file, checksums, null);
+      StoreDataSource source = new StoreDataSource(tail, location, file, checksums, null);
       step.expect(HEAP_PER_FOOTER_BYTE * footerBytes(tail, file.bytes()));
       if (largeInUse.getIfPresent(cacheKey(file)) instanceof Footer readMeanwhile) {
         return readMeanwhile;

@@ -18,7 +18,8 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class FlightsTest {
   private static final StatementContext STATEMENT =
-      new StatementContext("s", "", "u", false, Instant.EPOCH, ZoneOffset.UTC, ModelSettings.DEFAULT);
+      new StatementContext(
+          "s", "", "u", false, Instant.EPOCH, ZoneOffset.UTC, ModelSettings.DEFAULT);
 
   private final Flights<String, String> flights = new Flights<>(Duration.ofMinutes(5));
   private final CompletableFuture<Boolean> stopped = new CompletableFuture<>();

@@ -10,6 +10,8 @@ import dev.lanternfish.cli.Main;
 import java.util.SortedMap;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the same work asks of S3 on one worker and on three. */
 class S3TrafficTest {
@@ -40,13 +42,24 @@ class S3TrafficTest {
         .isBetween(alone, Math.round(1.2 * alone));
   }
 
-  /** The cluster's own tables, such as the audit, may be read meanwhile. */
-  @Test
-  void aWorkerThatHasReadATableDoesNotReadItAgain() {
-    Run run = runs.get(1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void manyColdScansAtOnceReadWhatOneDoes(int workers) {
+    Run run = runs.get(workers);
 
-    assertThat(run.of(Step.WARM_SCAN).bytes("GET data"))
-        .isLessThan(run.of(Step.COLD_SCAN).bytes("GET data") / 20);
+    assertThat(run.of(Step.COLD_SCANS).bytes("GET data"))
+        .isLessThan(Math.round(1.2 * run.of(Step.COLD_SCAN).bytes("GET data")));
+  }
+
+  /** The cluster's own tables, such as the audit, may be read meanwhile. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void neitherAScanNorAnEstimateReadsAgainWhatTheClusterHasRead(int workers) {
+    Run run = runs.get(workers);
+    long cold = run.of(Step.COLD_SCAN).bytes("GET data");
+
+    assertThat(run.of(Step.WARM_SCAN).bytes("GET data")).isLessThan(cold / 20);
+    assertThat(run.of(Step.ESTIMATES).bytes("GET data")).isLessThan(cold / 20);
   }
 
   @Test
