@@ -2,6 +2,7 @@ package dev.lanternfish.calls;
 
 import dev.lanternfish.calls.flight.Owner;
 import dev.lanternfish.calls.input.InputReader;
+import dev.lanternfish.calls.outcomes.CentralTables;
 import dev.lanternfish.calls.route.Router;
 import dev.lanternfish.calls.spending.Accounts;
 import dev.lanternfish.calls.spending.Ledgers;
@@ -40,11 +41,14 @@ public final class CallPath implements Rpc.Receiver {
       Flusher flusher,
       Spool spool,
       InputReader inputs,
+      CentralTables tables,
       Owner.@Nullable Resources worker) {
     accounts = new Accounts(rpc, cluster, loop);
     ledgers = new Ledgers(rpc, cluster.membership(), loop::nanos);
     parts = new Parts(loop, spool);
-    router = new Router(rpc, cluster.membership(), accounts, loop, flusher, parts, spool, inputs);
+    router =
+        new Router(
+            rpc, cluster.membership(), accounts, loop, flusher, parts, spool, inputs, tables);
     owner =
         worker == null ? null : new Owner(loop, flusher, parts, cluster, accounts, inputs, worker);
   }

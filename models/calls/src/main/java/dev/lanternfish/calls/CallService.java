@@ -16,8 +16,8 @@ import dev.lanternfish.calls.flight.Owner;
 import dev.lanternfish.calls.flight.VectorSpaceFiles;
 import dev.lanternfish.calls.flight.VectorSpaces;
 import dev.lanternfish.calls.input.InputReader;
+import dev.lanternfish.calls.outcomes.CentralTables;
 import dev.lanternfish.calls.outcomes.HomeDirectories;
-import dev.lanternfish.calls.outcomes.HomeDirectory;
 import dev.lanternfish.calls.outcomes.Homes;
 import dev.lanternfish.calls.outcomes.OutcomeStorage;
 import dev.lanternfish.calls.outcomes.StatementOutcomes;
@@ -83,6 +83,9 @@ public final class CallService implements ModelCalls, AutoCloseable {
   /** Attachments that have been read take at most one part in so many of the heap. */
   private static final int HEAP_PER_FILE_BYTE = 12;
 
+  /** A coordinator keeps the outcomes of a query that is expected to make at most so many calls. */
+  private static final long MOST_CENTRAL_CALLS = 10_000;
+
   private final Rpc rpc;
   private final Cluster cluster;
   private final ObjectStore store;
@@ -92,6 +95,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
   private final Spool spool;
   private final CallPath path;
   private final HomeDirectories directories;
+  private final CentralTables centralTables;
 
   /** Only a worker has these. */
   private final @Nullable AnswerStore answers;
@@ -111,6 +115,8 @@ public final class CallService implements ModelCalls, AutoCloseable {
     Timers.repeat(thread, TRIM_PERIOD, TRIM_PERIOD, spool::trim);
     var outcomeStorage = new OutcomeStorage(store, Thread::startVirtualThread, rpc, loop);
     directories = new HomeDirectories(rpc, cluster.membership(), loop, outcomeStorage);
+    centralTables =
+        new CentralTables(rpc, cluster.membership(), loop, flusher, outcomeStorage, spool);
     Owner.Resources worker = null;
     if (cluster.membership().self().role() == Member.Role.WORKER) {
       long uploadBytes = config.queueBytes() / 4;
@@ -149,7 +155,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
             files,
             Thread::startVirtualThread,
             Runtime.getRuntime().maxMemory() / HEAP_PER_FILE_BYTE);
-    path = new CallPath(rpc, cluster, loop, flusher, spool, inputs, worker);
+    path = new CallPath(rpc, cluster, loop, flusher, spool, inputs, centralTables, worker);
     rpc.receive(Frames.TOPIC, path, thread);
     cluster.membership().onChange(_ -> loop.execute(path::assignmentsChanged));
   }
@@ -191,9 +197,13 @@ public final class CallService implements ModelCalls, AutoCloseable {
   }
 
   @Override
-  public StatementCalls open(StatementContext statement, long maxHedgesPerSite) {
+  public StatementCalls open(
+      StatementContext statement, long maxHedgesPerSite, long estimatedCalls) {
     Ledgers.Open ledger = path.ledgers.open(statement, maxHedgesPerSite);
-    HomeDirectory directory = directories.open(statement);
+    StatementOutcomes directory =
+        !statement.workload().job() && estimatedCalls <= MOST_CENTRAL_CALLS
+            ? centralTables.open()
+            : directories.open(statement);
     return new StatementCalls() {
       @Override
       public StatementOutcomes outcomes() {

@@ -20,8 +20,9 @@ public interface ModelCalls {
    * passes a budget sees its calls fail with 53400.
    *
    * @param maxHedgesPerSite the part of a LIMIT's slack left for hedges, else Long.MAX_VALUE
+   * @param estimatedCalls decides where its outcomes are kept
    */
-  StatementCalls open(StatementContext statement, long maxHedgesPerSite);
+  StatementCalls open(StatementContext statement, long maxHedgesPerSite, long estimatedCalls);
 
   /** Of a statement that this coordinator has opened. */
   default Bottleneck pace(String statementId) {

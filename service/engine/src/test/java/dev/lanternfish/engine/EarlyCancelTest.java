@@ -176,7 +176,7 @@ class EarlyCancelTest {
     }
 
     @Override
-    public StatementCalls open(StatementContext statement, long maxHedges) {
+    public StatementCalls open(StatementContext statement, long maxHedges, long estimatedCalls) {
       throw new UnsupportedOperationException();
     }
 

@@ -7,6 +7,7 @@ import dev.lanternfish.exec.exchange.PageQueue;
 import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
+import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
@@ -17,7 +18,6 @@ import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
 import dev.lanternfish.scheduler.task.RootTies;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.spi.SplitGroup;
-import io.trino.spi.Page;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -39,6 +39,7 @@ final class PlanAttempt implements Placement.Splits {
   private static final long TICK_MILLIS = 200;
 
   final PageQueue result;
+  final ResultBuffers buffers;
 
   /** Completes only if it fails before it is stopped, or loses the counts of its calls. */
   final CompletableFuture<AssignmentFailure> failure = new CompletableFuture<>();
@@ -49,7 +50,7 @@ final class PlanAttempt implements Placement.Splits {
   private final ScheduledStatement statement;
   private final Reserve reserve;
   private final List<Stage> stages;
-  private final ResultBuffers buffers;
+
   private final RootTies ties;
 
   /** Those that were started and whose work counts. */
@@ -57,6 +58,10 @@ final class PlanAttempt implements Placement.Splits {
 
   private final Map<Integer, ElasticStage> elastic = new LinkedHashMap<>();
   private final Set<Integer> narrowed = ConcurrentHashMap.newKeySet();
+
+  /** The exchanges that the coordinator's own tasks read. */
+  private List<RemoteOutlet> arriving = List.of();
+
   private volatile boolean started;
   private boolean stopped;
 
@@ -99,6 +104,13 @@ final class PlanAttempt implements Placement.Splits {
     }
     synchronized (this) {
       started = true;
+      arriving =
+          stages.stream()
+              .filter(stage -> stage.fragment.placement() == Fragment.Placement.COORDINATOR)
+              .flatMap(stage -> stage.slots.getFirst().inputs().stream())
+              .flatMap(input -> input.outlets().stream())
+              .flatMap(id -> statement.scheduler.host.findOutlet(id).stream())
+              .toList();
       stages.stream()
           .filter(stage -> stage.kind != Stage.Kind.FIXED)
           .forEach(stage -> addElastic(stage, first.keySet()));
@@ -289,22 +301,38 @@ final class PlanAttempt implements Placement.Splits {
       if (placement.isLocal()) {
         stop();
       }
-    } else if (!cause.retryable() || !isSpare(placement)) {
+    } else if (!cause.retryable() || placement.isLocal() || !hasAllRowsOfWorkers()) {
       fail(cause);
     }
     adjust();
   }
 
   /** Whether the coordinator already has all that it wants from the workers, as after a LIMIT. */
-  private boolean isSpare(Placement placement) {
+  private boolean hasAllRowsOfWorkers() {
     Peer self = statement.node.rpc().self();
-    return !placement.isLocal()
-        && stages.stream()
-            .flatMap(stage -> stage.slots.stream())
-            .filter(slot -> !slot.node().equals(self))
-            .flatMap(slot -> slot.targets().stream())
-            .filter(target -> target.peer().equals(self))
-            .allMatch(target -> statement.scheduler.host.needsNoMore(target.outlet()));
+    return stages.stream()
+        .flatMap(stage -> stage.slots.stream())
+        .filter(slot -> !slot.node().equals(self))
+        .flatMap(slot -> slot.targets().stream())
+        .filter(target -> target.peer().equals(self))
+        .allMatch(target -> statement.scheduler.host.needsNoMore(target.outlet()));
+  }
+
+  /** Whether a worker's loss could still fail it, if the coordinator keeps its outcomes. */
+  boolean needsWorkers() {
+    boolean needsCounts =
+        statement.context.models().failuresBecomeNull()
+            && stages.stream()
+                .map(stage -> stage.fragment)
+                .anyMatch(
+                    each ->
+                        each.placement() != Fragment.Placement.COORDINATOR
+                            && each.has(ModelCall.class));
+    // A failure closes the exchanges too, so it is looked for last.
+    return needsCounts
+        || !hasAllRowsOfWorkers()
+        || failure.isDone()
+        || arriving.stream().anyMatch(outlet -> outlet.broken().isDone());
   }
 
   private synchronized void fail(AssignmentFailure cause) {
@@ -354,10 +382,6 @@ final class PlanAttempt implements Placement.Splits {
 
   boolean wasStarted() {
     return started;
-  }
-
-  void holdForReader(Page page) {
-    buffers.onTaken(page);
   }
 
   long resultBytes() {

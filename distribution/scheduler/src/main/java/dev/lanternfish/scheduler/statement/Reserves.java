@@ -22,7 +22,7 @@ final class Reserves {
   private static final long FEW_SCANNED_ROWS = 2_000_000;
 
   /** A cursor's tasks end by themselves if its rows fit in the buffers on their way. */
-  private static final long FEW_RESULT_ROWS = 1000;
+  static final long FEW_RESULT_ROWS = 1000;
 
   private Reserves() {}
 

@@ -8,6 +8,8 @@ import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Generate;
 import dev.lanternfish.plan.RemoteSource;
 import io.trino.spi.Page;
+import java.util.ArrayDeque;
+import java.util.Deque;
 
 /**
  * The rows between an attempt's root and its client. If they may be many, their room is set aside
@@ -19,6 +21,8 @@ final class ResultBuffers implements AutoCloseable {
   /** A page that the coordinator makes itself. Those from workers are cut to their windows. */
   private static final long OWN_PAGE_BYTES = 1 << 20;
 
+  private static final long MOST_HELD_BYTES = 16 << 20;
+
   /** Results get wide windows only while the coordinator's pool is emptier than this. */
   private static final double ROOMY_SHARE = 0.25;
 
@@ -29,6 +33,10 @@ final class ResultBuffers implements AutoCloseable {
 
   private final TaskMemory memory;
   private final Reservation lastPage;
+  private final Reservation heldPages;
+  private final Deque<Page> held = new ArrayDeque<>();
+  private long heldRows;
+  private long heldBytes;
   private final long minimumBytes;
 
   ResultBuffers(ScheduledStatement statement, Reserve reserve) {
@@ -46,6 +54,7 @@ final class ResultBuffers implements AutoCloseable {
     long windowBytes = few || narrow || statement.isPaced() ? 0 : TaskLayout.READER_WINDOW_BYTES;
     queue = new PageQueue(memory.reserve(queueBytes), QUEUE_BYTES, 1);
     lastPage = memory.reserve(pageBytes);
+    heldPages = memory.reserve(0);
     minimumBytes = queueBytes + pageBytes + windowBytes;
   }
 
@@ -60,11 +69,36 @@ final class ResultBuffers implements AutoCloseable {
     return minimumBytes == 0 || memory.tryAdmit(minimumBytes);
   }
 
-  /**
-   * Counts the page that the reader was last given, which it keeps until the client has read it.
-   */
-  void onTaken(Page page) {
+  /** Keeps a page from the queue for the reader. */
+  void hold(Page page) {
+    held.add(page);
+    heldRows += page.getPositionCount();
+    heldBytes += page.getRetainedSizeInBytes();
+  }
+
+  /** Whether the pages that are held are few, and the node has room for them. */
+  boolean mayGoOnHolding() {
+    return heldRows <= Reserves.FEW_RESULT_ROWS
+        && heldBytes <= MOST_HELD_BYTES
+        && heldPages.tryResize(heldBytes);
+  }
+
+  boolean hasPages() {
+    return !held.isEmpty();
+  }
+
+  long heldRows() {
+    return heldRows;
+  }
+
+  /** The oldest page that is held. It counts until the next, since the reader keeps it so long. */
+  Page take() {
+    Page page = held.remove();
+    heldRows -= page.getPositionCount();
+    heldBytes = held.isEmpty() ? 0 : Math.max(0, heldBytes - page.getRetainedSizeInBytes());
+    heldPages.forceResize(heldBytes);
     lastPage.forceResize(page.getSizeInBytes());
+    return page;
   }
 
   long bytes() {

@@ -131,7 +131,8 @@ final class ScheduledStatement {
     }
     if (callsModels()) {
       boolean limited = !plan.limitedSites().isEmpty() || isPaced();
-      StatementCalls books = node.calls().open(context, limited ? hedgeSlack : Long.MAX_VALUE);
+      StatementCalls books =
+          node.calls().open(context, limited ? hedgeSlack : Long.MAX_VALUE, plan.estimatedCalls());
       calls = books;
     }
   }

@@ -1,6 +1,8 @@
 package dev.lanternfish.scheduler.statement;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallStats;
@@ -30,6 +32,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Admits a plan, reads its result, and replays it when a node is lost before any row has been
  * returned. It keeps its id and lease throughout, so a replay pays for no answer again.
+ *
+ * <p>A small statement holds its rows back while it needs a worker, until the result or the fetch
+ * is complete. So it can be replayed for nearly all of its life.
  */
 final class StreamingStatement implements Execution {
   private static final Logger LOG = LoggerFactory.getLogger(StreamingStatement.class);
@@ -37,6 +42,9 @@ final class StreamingStatement implements Execution {
   private static final long WORKER_PAUSE_MILLIS = 64;
   private static final long LAST_REPORTS_MILLIS = 1000;
   private static final double LEAST_PROGRESS = 1e-6;
+
+  /** A statement that takes so long after its first row is not small, and its user wants to see. */
+  private static final long LONGEST_HOLD_SECONDS = 20;
 
   private final ScheduledStatement statement;
   private final Submitter submitter;
@@ -51,6 +59,9 @@ final class StreamingStatement implements Execution {
 
   /** Completes when the attempt should make way for other statements, or leave a slow worker. */
   private volatile CompletableFuture<Void> evicted = new CompletableFuture<>();
+
+  /** Completes when rows have been held for long enough. Null until one is held. */
+  private @Nullable CompletableFuture<Void> heldTooLong;
 
   private volatile boolean queued;
   private volatile boolean finished;
@@ -87,7 +98,16 @@ final class StreamingStatement implements Execution {
     try {
       while (!finished) {
         PlanAttempt current = attempt == null ? admit() : attempt;
-        CompletableFuture.anyOf(current.result.ready(), current.failure, cancelled, evicted).join();
+        if (current.buffers.hasPages() && !holdsRows(current)) {
+          return giveToReader(current);
+        }
+        CompletableFuture.anyOf(
+                current.result.ready(),
+                current.failure,
+                cancelled,
+                evicted,
+                current.buffers.hasPages() ? requireNonNull(heldTooLong) : cancelled)
+            .join();
         if (evicted.isDone()) {
           makeWay(current);
           continue;
@@ -102,14 +122,13 @@ final class StreamingStatement implements Execution {
         if (current.failure.isDone()) {
           recover(current);
         } else if (page != null && !writes) {
-          statement.replayable = false;
-          returnedRows += page.getPositionCount();
-          current.holdForReader(page);
-          statement.readerLeftNanos = System.nanoTime();
-          return page;
+          current.buffers.hold(page);
         } else if (page != null) {
           files.add(page);
         } else if (drained && hasLastCounts(current)) {
+          if (current.buffers.hasPages()) {
+            return giveToReader(current);
+          }
           failures.checkAtEnd(tally());
           submitter.ended(tally().totals());
           finished = true;
@@ -122,6 +141,30 @@ final class StreamingStatement implements Execution {
       cancel(SqlException.from(e));
       throw e;
     }
+  }
+
+  /** Whether the rows that it has must still wait, so that the attempt can be given up. */
+  private boolean holdsRows(PlanAttempt current) {
+    if (!isSmall()
+        || !statement.replayable
+        || current.buffers.heldRows() >= statement.demand.rows()
+        || !current.needsWorkers()) {
+      return false;
+    }
+    if (heldTooLong == null) {
+      heldTooLong =
+          new CompletableFuture<Void>().completeOnTimeout(null, LONGEST_HOLD_SECONDS, SECONDS);
+    }
+    return !heldTooLong.isDone() && current.buffers.mayGoOnHolding();
+  }
+
+  private Page giveToReader(PlanAttempt current) {
+    statement.checkCancelled();
+    statement.replayable = false;
+    Page page = current.buffers.take();
+    returnedRows += page.getPositionCount();
+    statement.readerLeftNanos = System.nanoTime();
+    return page;
   }
 
   /**

@@ -18,6 +18,7 @@ import dev.lanternfish.scheduler.protocol.TaskMethods;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
@@ -169,6 +170,10 @@ public final class TaskHost implements AutoCloseable {
   /** An outlet of a task that was prepared here and has not ended. */
   public RemoteOutlet outlet(long id) {
     return exchanges.outlet(id).orElseThrow(() -> gone("it has dropped the tasks"));
+  }
+
+  public Optional<RemoteOutlet> findOutlet(long id) {
+    return exchanges.outlet(id);
   }
 
   /** See {@link Exchanges#needsNoMore}. */

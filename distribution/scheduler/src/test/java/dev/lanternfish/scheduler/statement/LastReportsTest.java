@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
 
 import com.google.common.base.Defaults;
 import com.google.common.reflect.Reflection;
@@ -64,13 +65,17 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(60)
 class LastReportsTest {
   private static final int ROWS = 4;
+
+  /** A statement that expects so many is not small, and returns its rows as they come. */
+  private static final long MANY_CALLS = 1_000_000;
+
   private static final Answer CUT_OFF = new Answer.RowFailure(Answer.Reason.CUT_OFF, "cut off");
 
   private final InMemoryStore store = new InMemoryStore();
   private final FakeCluster cluster = new FakeCluster();
 
   /** The worker's reports reach the coordinator once this completes, or fail with it. */
-  private final CompletableFuture<Void> reportsPass = new CompletableFuture<>();
+  private volatile CompletableFuture<Void> reportsPass = new CompletableFuture<>();
 
   @AutoClose
   private final TestNode coordinator =
@@ -105,16 +110,33 @@ class LastReportsTest {
             e -> assertThat(e.state()).isEqualTo(SqlState.SERIALIZATION_FAILURE));
   }
 
+  @Test
+  void aSmallStatementThatLosesItsLastReportIsReplayed() {
+    Execution execution = start(1, ROWS);
+    var first = CompletableFuture.supplyAsync(execution::nextPage, Thread::startVirtualThread);
+    await().until(() -> execution.stats().bufferedBytes() > 0);
+
+    CompletableFuture<Void> lost = reportsPass;
+    reportsPass = completedFuture(null);
+    lost.completeExceptionally(new PeerLostException(worker.rpc.self(), "it was cut off"));
+
+    int rows = 0;
+    for (Page page = first.join(); page != null; page = execution.nextPage()) {
+      rows += page.getPositionCount();
+    }
+    assertThat(rows).isEqualTo(ROWS);
+  }
+
   /** Returns the outcome of asking for one more page. */
   private CompletableFuture<?> readAllRows(double maxFailureRate) {
-    Execution execution = start(maxFailureRate);
+    Execution execution = start(maxFailureRate, MANY_CALLS);
     for (int rows = 0; rows < ROWS; ) {
       rows += requireNonNull(execution.nextPage()).getPositionCount();
     }
     return CompletableFuture.supplyAsync(execution::nextPage, Thread::startVirtualThread);
   }
 
-  private Execution start(double maxFailureRate) {
+  private Execution start(double maxFailureRate, long estimatedCalls) {
     var gateway =
         new Gateway(
             "main",
@@ -153,7 +175,7 @@ class LastReportsTest {
                     Partitioning.GATHER)),
             List.of(site),
             Set.of(),
-            ROWS);
+            estimatedCalls);
     var settings =
         new ModelSettings(
             ModelSettings.ErrorPolicy.NULL,

@@ -7,6 +7,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.calls.outcomes.EpochEnded;
 import dev.lanternfish.calls.outcomes.OutcomeKey;
 import dev.lanternfish.calls.outcomes.OutcomeTable;
+import dev.lanternfish.calls.outcomes.StatementOutcomes.Epoch;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
@@ -187,9 +188,10 @@ final class InboundLane implements AskPage.Lane {
     ask.interest = PurchaseCheck.join(flight, own, prompt, ask, offer);
   }
 
+  /** Null if the asker makes the entries. */
   @CanIgnoreReturnValue
   private @Nullable OutcomeTable outcomes(OwnedSite own) {
-    if (outcomes == null || outcomes.isClosed()) {
+    if (!Epoch.isCentral(epoch) && (outcomes == null || outcomes.isClosed())) {
       outcomes = own.answers().table(epoch);
     }
     return outcomes;

@@ -17,16 +17,16 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The entries of the shards whose home this worker is, for one statement and model. It serves a
- * shard from when it has loaded what earlier homes saved, until the coordinator takes it away. It
- * lives on the loop.
+ * The entries of the shards whose home this node is, for one statement and model. It serves a shard
+ * from when it has loaded what earlier homes saved, until the coordinator takes it away. It lives
+ * on the loop.
  */
 final class Home {
   private static final int READS_AT_ONCE = 16;
   private static final long REPLY_WITHIN = SECONDS.toNanos(2);
 
   private final Messages.HomeId id;
-  private final HomeServices services;
+  private final HomeResources services;
   private final OutcomeStorage.Access storage;
   private final OutcomeIndex index;
   private final EarlierFiles earlierFiles;
@@ -48,7 +48,7 @@ final class Home {
   private int uploaded;
   private long releasedInVersion;
 
-  Home(Messages.HomeId id, HomeServices services) {
+  Home(Messages.HomeId id, HomeResources services) {
     this.id = id;
     this.services = services;
     storage = services.storage().new Access(id.coordinator());

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * goes to the first worker that claims it, and is free again once that one has saved its entries
  * and given it up. If a home is lost instead, its shards are free only in the next epoch.
  */
-public final class HomeDirectory implements StatementOutcomes, AutoCloseable {
+public final class HomeDirectory implements StatementOutcomes {
   /** A home is lost if for so long it answers no request to save, or is slow and has shards. */
   private static final long PATIENCE = SECONDS.toNanos(10);
 
@@ -85,7 +85,7 @@ public final class HomeDirectory implements StatementOutcomes, AutoCloseable {
   }
 
   private long newId() {
-    long id = node.loop.random().nextLong();
+    long id = node.loop.random().nextLong() & Long.MAX_VALUE;
     ids.add(id);
     node.byId.put(id, this);
     return id;
@@ -234,7 +234,7 @@ public final class HomeDirectory implements StatementOutcomes, AutoCloseable {
     return !closed;
   }
 
-  /** The name of a slow worker that has yet to hand over its shards, whose calls wait for that. */
+  @Override
   public synchronized Optional<String> slowHome() {
     return seats.stream()
         .filter(seat -> !seat.lost && !seat.shards.isEmpty() && seat.slowSince != null)

@@ -8,7 +8,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.wire.Loop;
-import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.statement.StatementContext;
 import java.util.HashMap;
@@ -18,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * A worker's part in all statements' tables of outcomes. It keeps them until their coordinator says
@@ -30,12 +28,6 @@ public final class Homes {
 
   /** Counted in sweeps and not by the clock, so that a pause of this worker costs no table. */
   private static final int SILENT_SWEEPS_ALLOWED = 10;
-
-  /**
-   * For the indexes of all homes, and as much for their entries that are not in the store yet. More
-   * go to disk.
-   */
-  private static final long HEAP_BYTES = Math.max(8 << 20, Runtime.getRuntime().maxMemory() / 64);
 
   private final HomeServices services;
   private final Map<String, OfCoordinator> byCoordinator = new HashMap<>();
@@ -51,10 +43,7 @@ public final class Homes {
             node.detours(),
             node.membership(),
             answers,
-            storage,
-            new Texts(spool, HEAP_BYTES),
-            new AtomicLong(HEAP_BYTES),
-            spool.directory());
+            new HomeResources(loop, storage, spool));
     node.detours()
         .handle(
             Messages.ENTER,
@@ -128,7 +117,7 @@ public final class Homes {
     }
 
     Home home(Messages.HomeId id) {
-      return homes.computeIfAbsent(id.id(), _ -> new Home(id, services));
+      return homes.computeIfAbsent(id.id(), _ -> new Home(id, services.resources()));
     }
 
     void sweep() {
@@ -155,7 +144,7 @@ public final class Homes {
       for (long id : ended) {
         if (homes.remove(id) instanceof Home home) {
           home.close();
-          services.storage().deleteIfTemporary(home.saved());
+          services.resources().storage().deleteIfTemporary(home.saved());
         }
       }
     }

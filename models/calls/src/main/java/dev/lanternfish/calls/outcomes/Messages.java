@@ -1,11 +1,18 @@
 package dev.lanternfish.calls.outcomes;
 
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
 import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.Rpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** What homes and their coordinator say to each other. A set of shards travels as its bits. */
@@ -16,6 +23,8 @@ final class Messages {
       new Method<>("outcomes.claim", Claim.class, Grant.class, PATIENCE);
   static final Method<Entries, Winners> ENTER =
       new Method<>("outcomes.enter", Entries.class, Winners.class, PATIENCE);
+  static final Method<Entries, Winners> ENTER_CENTRALLY =
+      new Method<>("outcomes.enter-centrally", Entries.class, Winners.class, PATIENCE);
   static final Method<Save, Saved> SAVE =
       new Method<>("outcomes.save", Save.class, Saved.class, Duration.ofSeconds(5));
 
@@ -24,6 +33,17 @@ final class Messages {
       new Method<>("outcomes.ended", Ids.class, Ids.class, PATIENCE);
 
   private Messages() {}
+
+  static <Q, R> CompletableFuture<R> callByName(
+      Rpc rpc, Membership membership, String name, Method<Q, R> method, Q request) {
+    return membership
+        .member(name)
+        .map(member -> rpc.call(member.peer(), method, request))
+        .orElseGet(
+            () ->
+                failedFuture(
+                    new SqlException(SqlState.CONNECTION_FAILURE, name + " is not a member")));
+  }
 
   record Ids(Set<Long> ids) {}
 

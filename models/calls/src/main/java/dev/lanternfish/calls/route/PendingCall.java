@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.route;
 
+import dev.lanternfish.calls.outcomes.OutcomeKey;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Texts;
@@ -44,6 +45,10 @@ abstract class PendingCall {
     current = both.current();
     key = both.earlier() == null ? current : both.earlier();
     offer = both.earlier() == null ? null : NOT_FOUND;
+  }
+
+  OutcomeKey outcomeKey() {
+    return OutcomeKey.of(current, keys.question.size());
   }
 
   /** Whether it is looking under the key of an earlier release. */

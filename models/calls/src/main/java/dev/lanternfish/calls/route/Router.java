@@ -1,6 +1,7 @@
 package dev.lanternfish.calls.route;
 
 import dev.lanternfish.calls.input.InputReader;
+import dev.lanternfish.calls.outcomes.CentralTables;
 import dev.lanternfish.calls.spending.Accounts;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
@@ -27,12 +28,13 @@ public final class Router {
       Flusher flusher,
       Parts parts,
       Spool spool,
-      InputReader inputs) {
+      InputReader inputs,
+      CentralTables tables) {
     this.spool = spool;
     OwnerLinks owners = new OwnerLinks(rpc, membership, loop, flusher, parts);
     services =
         new SiteCaller.Services(
-            loop, flusher, new Inbox(loop), owners, accounts, new HotAnswers(), inputs);
+            loop, flusher, new Inbox(loop), owners, accounts, new HotAnswers(), inputs, tables);
   }
 
   /** Any thread. */

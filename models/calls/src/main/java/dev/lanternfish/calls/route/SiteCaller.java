@@ -2,7 +2,12 @@ package dev.lanternfish.calls.route;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.input.InputReader;
+import dev.lanternfish.calls.outcomes.CentralTable;
+import dev.lanternfish.calls.outcomes.CentralTables;
+import dev.lanternfish.calls.outcomes.SourcedResult;
+import dev.lanternfish.calls.outcomes.StatementOutcomes.Epoch;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Accounts;
 import dev.lanternfish.calls.spending.Holdup;
@@ -26,7 +31,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +59,8 @@ final class SiteCaller implements Lane.Client {
       OwnerLinks owners,
       Accounts accounts,
       HotAnswers hotAnswers,
-      InputReader inputs) {}
+      InputReader inputs,
+      CentralTables tables) {}
 
   /** The task that it belongs to. */
   interface Task {
@@ -70,6 +78,9 @@ final class SiteCaller implements Lane.Client {
   private final StatementContext statement;
   private final CallSite site;
   private final Task task;
+
+  /** Null if the owners keep the statement's outcomes. */
+  private final @Nullable CentralTable table;
 
   private final Runnable retry = this::retryUnrouted;
   private final Runnable review = this::reviewQueues;
@@ -101,6 +112,10 @@ final class SiteCaller implements Lane.Client {
     this.statement = statement;
     this.site = site;
     this.task = task;
+    table =
+        Epoch.isCentral(task.epoch())
+            ? services.tables().table(statement, task.epoch(), CacheNamespace.of(site.model()))
+            : null;
   }
 
   /** Any thread. The options are nearly always those of the row before. */
@@ -143,6 +158,41 @@ final class SiteCaller implements Lane.Client {
   /** Any thread. */
   long paidAnswers() {
     return paidAnswers.get();
+  }
+
+  /** Takes a new call. */
+  void ask(PendingCall call) {
+    if (table == null || task.failure() != null) {
+      route(call);
+      return;
+    }
+    await(
+        call,
+        table.find(call.outcomeKey()),
+        entry -> entry.ifPresentOrElse(first -> repeat(call, first), () -> route(call)));
+  }
+
+  /** Goes on with what the table says. If it cannot say, the task fails. */
+  private <T> void await(PendingCall call, CompletableFuture<T> reply, Consumer<T> next) {
+    reply
+        .thenAccept(next)
+        .exceptionally(
+            failure -> {
+              task.fail(SqlException.from(failure));
+              route(call);
+              return null;
+            });
+  }
+
+  /** Gives a row the outcome that an earlier one had, and counts it as an owner would. */
+  private void repeat(PendingCall call, SourcedResult first) {
+    Frame.Source source =
+        first.source() == Frame.Source.PAID ? Frame.Source.SHARED : first.source();
+    if (!(first.result() instanceof Result.Failure(Answer.Reason reason, _)
+        && reason == Answer.Reason.NOT_STORED)) {
+      liveTally().answered(source);
+    }
+    deliver(call, first.result(), source);
   }
 
   @Override
@@ -296,25 +346,29 @@ final class SiteCaller implements Lane.Client {
     if (call.seeksEarlierAnswer()) {
       call.foundEarlier(frame.result());
       route(call);
-      return;
+    } else if (table == null) {
+      deliver(call, frame.result(), frame.source());
+    } else {
+      await(
+          call,
+          table.enter(call.outcomeKey(), new SourcedResult(frame.result(), frame.source())),
+          first -> deliver(call, first.result(), frame.source()));
     }
-    boolean paid = frame.source() == Frame.Source.PAID;
+  }
+
+  /** The result must be the one in the table of outcomes. */
+  private void deliver(PendingCall call, Result result, Frame.Source source) {
+    boolean paid = source == Frame.Source.PAID;
     freeInARow = paid ? 0 : freeInARow + 1;
 
-    switch (frame.result()) {
+    switch (result) {
       case Result.Failure(Answer.Reason reason, String message) ->
           call.answer(new Answer.RowFailure(reason, message), paid);
       case Result.Value(byte[] value) -> {
         Answer answer = new Answer.Value(call.keys.question.shape().decode(value));
         HotAnswers hot = services.hotAnswers();
         if (!paid && value.length <= HotAnswers.MAX_VALUE_BYTES && hot.isRepeat(call.key)) {
-          hot.keep(
-              liveTally(),
-              task.epoch(),
-              call.key,
-              call.keys.question.size(),
-              answer,
-              frame.source());
+          hot.keep(liveTally(), task.epoch(), call.key, call.keys.question.size(), answer, source);
           hasHotAnswers = true;
         }
         call.answer(answer, paid);
@@ -322,9 +376,14 @@ final class SiteCaller implements Lane.Client {
     }
   }
 
+  /** The answers before it go first, since they may be all that the statement needs. */
   @Override
   public void fail(SqlException error) {
-    task.fail(error);
+    if (table == null) {
+      task.fail(error);
+    } else {
+      table.afterOffers(() -> task.fail(error));
+    }
   }
 
   /** The task has failed. */
@@ -338,6 +397,9 @@ final class SiteCaller implements Lane.Client {
     }
     lanes.clear();
     calls.forEach(this::route);
+    if (table != null) {
+      table.close();
+    }
   }
 
   private SiteTally liveTally() {

@@ -84,7 +84,7 @@ final class TextPages<R> implements CallPages<R> {
   public void send() {
     if (!page.isEmpty()) {
       site.asked(page.size());
-      services.inbox().add(page, site::route);
+      services.inbox().add(page, site::ask);
       page = new ArrayList<>();
     }
     immediate.deliver();

@@ -11,9 +11,11 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelSettings.Cache;
 import dev.lanternfish.core.model.Quota;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +50,7 @@ class OneOutcomeTest extends Simulated {
       run.cache = i == 0 ? Cache.ON : Cache.values()[random.nextInt(3)];
       run.window = run.cache == Cache.ONLY ? 1 : 4;
       run.sites = 2;
+      run.central = i == 3;
       run.keptOpen();
     }
     for (int step = 0; step < 12; step++) {
@@ -60,6 +63,7 @@ class OneOutcomeTest extends Simulated {
       assertThat(run.answered)
           .as("the rows of %s, which ended with %s", run.id, run.error)
           .isEqualTo(run.texts.size());
+      assertThat(run.central && run.replays > 0).as("a small query is replayed").isFalse();
       run.cancel();
     }
     world.time.run(3);
@@ -87,6 +91,47 @@ class OneOutcomeTest extends Simulated {
           world.network.lost =
               Set.of(
                   "outcomes." + List.of("claim", "enter", "save", "ended").get(random.nextInt(4)));
+    }
+  }
+
+  @Test
+  void aSmallQueryKeepsItsOutcomesThoughEveryWorkerIsLost() {
+    gateway.neverRepeats = true;
+    Run query = answered(world.query(TEXTS).keptOpen());
+    world.query(TEXTS).with(run -> run.cache = Cache.OFF).finish();
+    List<World.Node> old = List.copyOf(world.workers);
+    world.addWorker();
+    old.forEach(world::kill);
+    world.time.run(2);
+
+    for (World.Node asker : List.of(world.coordinator, world.workers.getFirst())) {
+      assertThat(world.time.await(query.askOn(asker, TEXTS)))
+          .isEqualTo(TEXTS.stream().map(query.outcomes::get).toList());
+    }
+    assertThat(query.replays).isZero();
+    assertThat(gateway.arrivals).hasSize(2 * TEXTS.size());
+    assertThat(world.network.called.keySet()).doesNotContain("outcomes.claim");
+  }
+
+  @Test
+  void askersOnManyNodesGetOneOutcomeFromOwnersThatDisagree() {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 20); seed++) {
+      start(seed, 3, new Quota(200, 0, 0, 0));
+      SplittableRandom random = world.time.random;
+      gateway.neverRepeats = true;
+      Run query = world.query(List.of()).keptOpen();
+      List<CompletableFuture<List<Answer>>> asked = new ArrayList<>();
+      for (World.Node asker : world.workers) {
+        world.network.lost = random.nextBoolean() ? Set.of("outcomes.enter-centrally") : Set.of();
+        asked.add(query.askOn(asker, TEXTS));
+        world.time.run(random.nextDouble(1));
+        world.network.lost = random.nextBoolean() ? Set.of("outcomes.enter-centrally") : Set.of();
+        world.query(TEXTS).with(run -> run.cache = Cache.OFF).finish();
+      }
+      asked.add(query.askOn(world.coordinator, TEXTS));
+      world.network.lost = Set.of();
+
+      assertThat(asked.stream().map(world.time::await).distinct()).as("seed " + seed).hasSize(1);
     }
   }
 
@@ -151,12 +196,13 @@ class OneOutcomeTest extends Simulated {
     assertThat(job.finish().error).hasMessageContaining(file).hasMessageContaining("is damaged");
   }
 
-  @Test
-  void aLargeTableSpillsToTheStoreAndLeavesNothingThere() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLargeTableSpillsToTheStoreAndLeavesNothingThere(boolean central) {
     gateway.neverRepeats = true;
     gateway.suffix = "x".repeat(50_000);
     List<String> texts = rows("row", 400);
-    Run query = answered(world.query(texts).keptOpen());
+    Run query = answered(world.query(texts).with(run -> run.central = central).keptOpen());
     assertThat(world.objects.list("outcomes/")).isNotEmpty();
     world.query(texts).with(run -> run.cache = Cache.OFF).finish();
 

@@ -96,8 +96,8 @@ class ReplacedAnswersTest extends Simulated {
   }
 
   @Test
-  void aQueryThatHasLostAHomeIsStoppedBeforeItGetsOtherOutcomes() {
-    Run query = open(false, Cache.ON);
+  void aLargeQueryThatHasLostAHomeIsStoppedBeforeItGetsOtherOutcomes() {
+    Run query = world.query(List.of()).with(run -> run.central = false).keptOpen();
     ask(query);
     List<World.Node> old = List.copyOf(world.workers);
     world.addWorker();

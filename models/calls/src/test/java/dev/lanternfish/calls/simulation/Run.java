@@ -3,7 +3,6 @@ package dev.lanternfish.calls.simulation;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.calls.outcomes.HomeDirectory;
 import dev.lanternfish.calls.outcomes.OutcomeSeries;
 import dev.lanternfish.calls.outcomes.StatementOutcomes;
 import dev.lanternfish.calls.spending.Ledgers;
@@ -86,6 +85,9 @@ final class Run {
 
   int window = Integer.MAX_VALUE;
 
+  /** Whether the coordinator keeps its outcomes, as it does for a query of few calls. */
+  boolean central;
+
   /** The rows go to so many call sites in turn. */
   int sites = 1;
 
@@ -95,7 +97,7 @@ final class Run {
   StatementContext context;
   ModelCaller caller;
   Ledgers.Open ledger;
-  HomeDirectory table;
+  StatementOutcomes table;
   StatementOutcomes.Epoch epoch;
 
   /** The outcomes that it has saved, as a job does with its pieces, and where they are. */
@@ -117,6 +119,7 @@ final class Run {
     this.world = world;
     this.id = id;
     this.job = job;
+    central = !job;
     this.texts = texts;
   }
 
@@ -206,7 +209,7 @@ final class Run {
   }
 
   private void openTable() {
-    table = world.coordinator.directories.open(context);
+    table = central ? world.coordinator.tables.open() : world.coordinator.directories.open(context);
     if (job) {
       table.continueFrom("jobs/" + id + "/", keptIn);
     }

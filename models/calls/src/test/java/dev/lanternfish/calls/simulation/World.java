@@ -9,6 +9,7 @@ import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.calls.flight.Owner;
 import dev.lanternfish.calls.flight.VectorSpaces;
 import dev.lanternfish.calls.input.InputReader;
+import dev.lanternfish.calls.outcomes.CentralTables;
 import dev.lanternfish.calls.outcomes.HomeDirectories;
 import dev.lanternfish.calls.outcomes.Homes;
 import dev.lanternfish.calls.outcomes.OutcomeStorage;
@@ -156,6 +157,7 @@ final class World implements AutoCloseable {
     AnswerStore answers;
     Homes homes;
     final HomeDirectories directories;
+    final CentralTables tables;
     boolean cutOffFromStore;
     private boolean alive = true;
 
@@ -167,6 +169,7 @@ final class World implements AutoCloseable {
       var flusher = new Flusher(loop);
       var outcomeStorage = new OutcomeStorage(objects, this::useStore, rpc, loop);
       directories = new HomeDirectories(rpc, cluster.membership(), loop, outcomeStorage);
+      tables = new CentralTables(rpc, cluster.membership(), loop, flusher, outcomeStorage, spool);
       Owner.Resources resources = null;
       if (role == Member.Role.WORKER) {
         Membership membership = cluster.membership();
@@ -197,6 +200,7 @@ final class World implements AutoCloseable {
               flusher,
               spool,
               new InputReader(LocationFiles.OF_THIS_NODE.get(), loop, Integer.MAX_VALUE),
+              tables,
               resources);
       rpc.receive(Frames.TOPIC, path);
       control
