@@ -173,8 +173,12 @@ public final class Behavior {
 
   @Option(
       names = "--served-model",
-      description = "The model that embeddings replies name, if not the one asked for.")
+      description =
+          "The model that embeddings and OpenAI's chat replies name, if not the one asked for.")
   String servedModel = "";
+
+  @Option(names = "--batch-served-model", description = "The same for the chat replies in batches.")
+  String batchServedModel = "";
 
   @Option(names = "--share-noise", description = "Share of labels drawn afresh for each request.")
   double shareNoise;

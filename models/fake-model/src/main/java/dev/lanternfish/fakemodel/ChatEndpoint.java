@@ -45,7 +45,7 @@ final class ChatEndpoint {
             .put("id", "chatcmpl-fake")
             .put("object", "chat.completion")
             .put("created", System.currentTimeMillis() / 1000)
-            .put("model", model)
+            .put("model", servedName(model, question, behavior))
             .put("service_tier", question.tier == Tier.FLEX ? "flex" : "default");
     ObjectNode choice = reply.putArray("choices").addObject().put("index", 0);
     choice.put(
@@ -63,6 +63,13 @@ final class ChatEndpoint {
             turn.ending() == Conversation.Ending.REFUSED ? "I cannot help with that." : null)
         .put("content", turn.content().isEmpty() ? null : turn.content());
     return reply;
+  }
+
+  private static String servedName(String asked, Question question, Behavior behavior) {
+    if (question.tier == Tier.BATCH && !behavior.batchServedModel.isEmpty()) {
+      return behavior.batchServedModel;
+    }
+    return behavior.servedModel.isEmpty() ? asked : behavior.servedModel;
   }
 
   /** Embeddings report theirs in the same way. */

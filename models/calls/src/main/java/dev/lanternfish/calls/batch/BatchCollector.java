@@ -2,7 +2,6 @@ package dev.lanternfish.calls.batch;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lanternfish.calls.request.NameVotes;
 import dev.lanternfish.calls.request.Overlap;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.ScratchFile;
@@ -51,8 +50,6 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
   private final int[] lengths;
   private final int[] copies;
 
-  // A batch's lines stand in for the probes that a live call would have.
-  private final NameVotes names = new NameVotes();
   private boolean usesOwnName;
 
   private @Nullable Prompt prompt;
@@ -82,9 +79,6 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
         if (model.kind() == Model.Kind.CHAT) {
           Signature signature = provider.signature(model.gateway().api(), reply.body());
           usesOwnName |= !signature.countsNothing() && signature.names(model);
-          if (!signature.name().isEmpty()) {
-            names.add(signature);
-          }
         }
       }
     }
@@ -173,7 +167,8 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
     if (copies[request] == 1
         && task.keepAnswers()
         && outcome instanceof Outcome.Answered answered
-        && !isByAnother(answered.signature())) {
+        && answered.undercount() == null
+        && !isByAnother(answered.signature(), line)) {
       // A line that ran out while reasoning has just raised the cap that a live call would get.
       boolean hadRoom = line.cap() >= BatchLine.fullCap(prompt, line.texts());
       take(line, answered, hadRoom && Arrays.equals(again.post().body(), line.bodyFor(model)));
@@ -181,15 +176,21 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
   }
 
   /** The owners judge the rest, since they may know the model's name from live calls. */
-  private boolean isByAnother(Signature reply) {
+  private boolean isByAnother(Signature reply, BatchLine line) {
     if (reply.name().isEmpty()) {
       return false;
     }
     return usesOwnName
         ? !reply.names(model)
         : reply.countsNothing()
-            && names.winner() instanceof String name
-            && !name.equals(reply.stem());
+            && !isOfLiveName(reply, line)
+            && !(line.names() instanceof List<String> names && names.isEmpty());
+  }
+
+  private static boolean isOfLiveName(Signature reply, BatchLine line) {
+    return line.names() instanceof List<String> names
+        ? names.contains(reply.stem())
+        : !reply.countsNothing();
   }
 
   /**
@@ -204,7 +205,7 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
       flush();
     }
     if (pending == null) {
-      boolean agreed = usesOwnName || answered.signature().stem().equals(names.winner());
+      boolean agreed = usesOwnName || isOfLiveName(answered.signature(), line);
       pending = new Delivery(task.purchase(), line.question(), servedBy, agreed, new ArrayList<>());
     }
     BitSet suspects = suspects(line, answered.results());

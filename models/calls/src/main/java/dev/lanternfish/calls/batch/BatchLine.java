@@ -17,12 +17,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One request in a {@link BatchFile}, with all that it takes to read its reply.
  *
  * @param remoteName what the body calls the model
  * @param packCheck see {@link dev.lanternfish.calls.answers.Stored#packCheck}
+ * @param names the undeclared names under which live probes were answered. Null before store format
+ *     5, when a reply counted under any name.
  */
 record BatchLine(
     Question question,
@@ -32,8 +35,14 @@ record BatchLine(
     String operation,
     String remoteName,
     Slice body,
-    int packCheck) {
-  static BatchLine of(Prompt prompt, List<CallKey> keys, List<byte[]> texts, int packCheck) {
+    int packCheck,
+    @Nullable List<String> names) {
+  static BatchLine of(
+      Prompt prompt,
+      List<CallKey> keys,
+      List<byte[]> texts,
+      int packCheck,
+      @Nullable List<String> names) {
     int cap = fullCap(prompt, texts);
     Post post = prompt.encode(texts, cap, Tier.BATCH).post();
     return new BatchLine(
@@ -44,7 +53,8 @@ record BatchLine(
         post.operation(),
         prompt.model().remoteName(),
         Slices.wrappedBuffer(post.body()),
-        keys.size() > 1 ? packCheck : 0);
+        keys.size() > 1 ? packCheck : 0,
+        names);
   }
 
   static int fullCap(Prompt prompt, List<byte[]> texts) {
@@ -68,7 +78,8 @@ record BatchLine(
                 prompt,
                 kept.stream().map(keys::get).toList(),
                 kept.stream().map(texts::get).toList(),
-                packCheck));
+                packCheck,
+                names));
   }
 
   TokenLoad load(Prompt prompt) {

@@ -23,6 +23,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.ObjIntConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The format of a {@link BatchFile}: blocks of lines, each compressed with Zstandard. A block
@@ -37,7 +38,8 @@ final class BatchLines {
       Question question,
       String operation,
       String remoteName,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int packCheck) {}
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) int packCheck,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> names) {}
 
   private BatchLines() {}
 
@@ -91,7 +93,9 @@ final class BatchLines {
         new DynamicSliceOutput(2 * block.stream().mapToInt(line -> line.body().length()).sum());
     Form last = null;
     for (BatchLine line : block) {
-      var form = new Form(line.question(), line.operation(), line.remoteName(), line.packCheck());
+      var form =
+          new Form(
+              line.question(), line.operation(), line.remoteName(), line.packCheck(), line.names());
       writeField(
           out, form.equals(last) ? Slices.EMPTY_SLICE : Slices.wrappedBuffer(Sealed.write(form)));
       last = form;
@@ -129,7 +133,8 @@ final class BatchLines {
               form.operation(),
               form.remoteName(),
               readField(in),
-              form.packCheck()));
+              form.packCheck(),
+              form.names()));
     }
     return lines;
   }

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param servedBy the model that the replies name, or empty
  * @param agreed whether the batch shows what the gateway calls the model: a reply has the model's
- *     own name, or the replies agree on this one
+ *     own name, or live probes were answered under this one
  */
 public record Delivery(
     BatchTask.Purchase purchase,

@@ -32,11 +32,13 @@ public final class Shortfall {
   private static final class Draft {
     final Prompt prompt;
     final int packCheck;
+    final List<String> names;
     final List<CallKey> keys = new ArrayList<>();
     final List<byte[]> texts = new ArrayList<>();
     long bytes;
 
-    Draft(RequestForm form) {
+    Draft(RequestForm form, List<String> names) {
+      this.names = names;
       prompt = form.prompt();
       packCheck = form.packCheck();
     }
@@ -69,7 +71,10 @@ public final class Shortfall {
     return unwrittenBytes.get() < MOST_UNWRITTEN_BYTES;
   }
 
-  public void add(int site, RequestForm form, CallKey key, byte[] text) {
+  /**
+   * @param names see {@link BatchLine#names}
+   */
+  public void add(int site, RequestForm form, List<String> names, CallKey key, byte[] text) {
     seen.add(key);
     shards
         .computeIfAbsent(form.prompt().model().pool().id(), _ -> new HashSet<>())
@@ -80,7 +85,7 @@ public final class Shortfall {
             || !last.prompt.question().equals(form.prompt().question()))) {
       endDraft(site);
     }
-    Draft draft = drafts.computeIfAbsent(site, _ -> new Draft(form));
+    Draft draft = drafts.computeIfAbsent(site, _ -> new Draft(form, names));
     draft.keys.add(key);
     draft.texts.add(text);
     draft.bytes += text.length;
@@ -110,7 +115,7 @@ public final class Shortfall {
   private void endDraft(int site) {
     Draft draft = requireNonNull(drafts.remove(site));
     Prompt prompt = draft.prompt;
-    BatchLine line = BatchLine.of(prompt, draft.keys, draft.texts, draft.packCheck);
+    BatchLine line = BatchLine.of(prompt, draft.keys, draft.texts, draft.packCheck, draft.names);
     TokenLoad load = line.load(prompt);
     unwrittenBytes.addAndGet(line.body().length());
     writing.execute(

@@ -15,10 +15,12 @@ import dev.lanternfish.core.model.Deferral;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Sets a call site's unanswered calls aside for batches. Nothing can be learned from a batch in
- * time, so the first calls go live: a pilot that shows the model's dialect, and the trial of packs.
+ * time, so the first calls go live: a pilot that shows the model's dialect, the trial of packs, and
+ * the probes that show its name.
  */
 final class SiteSurvey {
   static final Result SET_ASIDE = new Result.Failure(Answer.Reason.DEFERRED, "");
@@ -43,6 +45,7 @@ final class SiteSurvey {
   private final SiteQueue queue;
   private final List<Call> open = new ArrayList<>();
   private long bought;
+  private @Nullable List<String> names;
 
   SiteSurvey(Shortfalls shortfalls, Deferral.Survey survey, CallSite site, SiteQueue queue) {
     this.shortfalls = shortfalls;
@@ -74,7 +77,13 @@ final class SiteSurvey {
     if (!shortfall.hasRoom() || open.size() > bought / CALLS_PER_STRAGGLER) {
       return Verdict.WAIT;
     }
-    shortfall.add(site.id(), form, key, text.read());
+    if (names == null) {
+      if (queue.awaitsNames()) {
+        return Verdict.WAIT;
+      }
+      names = queue.learnedNames();
+    }
+    shortfall.add(site.id(), form, names, key, text.read());
     return Verdict.SET_ASIDE;
   }
 }

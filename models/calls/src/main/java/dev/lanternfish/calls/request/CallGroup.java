@@ -59,11 +59,14 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   /** Whether it is a probe of a {@link SightProof}. */
   boolean provesSight;
 
-  /** Whether it is such a probe, and one of the few that a budget does not count. */
-  boolean provesSightFree;
+  /** Whether it is a probe of a {@link CutCheck}. */
+  boolean measuresContext;
 
-  /** Whether it is one of the probes that a {@link NameCheck} gets outside the budget. */
-  boolean asksName;
+  /** Whether it is one of the few probes that a budget does not count. */
+  boolean isFree;
+
+  /** Whether it is such a probe, and goes though the budget is spent, since paid replies wait. */
+  boolean freesReplies;
 
   long sentAt;
   long number;
@@ -156,12 +159,12 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
 
   @Override
   public boolean isBudgeted() {
-    return !provesSightFree && !asksName;
+    return !isFree;
   }
 
   @Override
   public boolean needsBudgetLeft() {
-    return !asksName;
+    return !freesReplies;
   }
 
   @Override
@@ -195,7 +198,11 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
     Tier tier = flex ? Tier.FLEX : Tier.STANDARD;
     if (attached == null) {
       return isProbe()
-          ? prompt.encodeProbe(ProbeText.of(nonce, textBytes), load.cap())
+          ? prompt.encodeProbe(
+              measuresContext
+                  ? ProbeText.uncachable(nonce, textBytes)
+                  : ProbeText.of(nonce, textBytes),
+              load.cap())
           : prompt.encode(texts(), load.cap(), tier);
     }
     Content content = attached.content().get();

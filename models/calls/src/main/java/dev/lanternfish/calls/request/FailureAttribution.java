@@ -244,21 +244,26 @@ final class FailureAttribution {
 
   private void convict(Call call, FailureCause cause) {
     if (cause.kind() == FailureCause.Kind.NO_CREDIT) {
-      var error =
-          new SqlException(
-              SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, cause.failure().message());
-      // Later, since it drops the site's calls, and the caller may be going through a list of them.
-      loop.execute(() -> failStatement.accept(error));
+      failStatementFor(cause);
     } else if (mayPassWithItsSize(call, cause)
         && call.textBytes() > ProbeText.USUAL_BYTES
         && trials.evidenceOf(call) == null) {
       trials.begin(call);
       call.suspect = null;
       calls.retry(call);
+    } else if (cause.kind() == FailureCause.Kind.ANOTHER_MODEL) {
+      failStatementFor(cause);
     } else {
       trials.end(call);
       failedRows.fail(call, cause.failure());
     }
+  }
+
+  private void failStatementFor(FailureCause cause) {
+    var error =
+        new SqlException(SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, cause.failure().message());
+    // Later, since it drops the site's calls, and the caller may be going through a list of them.
+    loop.execute(() -> failStatement.accept(error));
   }
 
   /** Whether the row waits while all requests of its size meet this failure. */

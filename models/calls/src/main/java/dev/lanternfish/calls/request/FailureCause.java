@@ -9,6 +9,10 @@ record FailureCause(Result.Failure failure, Kind kind) {
     REFUSAL,
     /** The gateway would not take the request, for no known reason. */
     UNEXPLAINED,
+    /**
+     * A model answered under an undeclared name, as behind a router. That is no fault of the row.
+     */
+    ANOTHER_MODEL,
     /** The gateway took the request, and failed. */
     FAULT,
     /** A refusal of the key, model or URL, which a router may give to all long requests. */
@@ -31,7 +35,7 @@ record FailureCause(Result.Failure failure, Kind kind) {
 
   /** Whether it may pass if all long requests meet it, or may be how a limit on length shows. */
   boolean mayBeASizeLimit() {
-    return kind == Kind.UNEXPLAINED || kind == Kind.FAULT;
+    return kind == Kind.UNEXPLAINED || kind == Kind.ANOTHER_MODEL || kind == Kind.FAULT;
   }
 
   int fewestStrikes() {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,6 +30,10 @@ final class NameCheck {
 
   private static final int LONGEST_NAME = 100;
 
+  // Batches do not wait out a gateway whose live calls fail.
+  private static final int MOST_FAILED_PROBES_BEFORE_BATCHES = 3;
+  private static final long LONGEST_WAIT_OF_BATCHES = TimeUnit.SECONDS.toNanos(15);
+
   private record Held(Outcome.Answered reply, long at) {}
 
   private final Model model;
@@ -43,6 +48,8 @@ final class NameCheck {
   private int probes;
   private int freeProbesSent;
   private boolean hasWarned;
+  private int failedProbes;
+  private long batchesWaitSince = Long.MAX_VALUE;
 
   NameCheck(Model model, ServedName served, Loop loop) {
     this.model = model;
@@ -76,6 +83,7 @@ final class NameCheck {
       loop.execute(this::releaseIfDecided);
     }
     if (!(outcome instanceof Outcome.Answered reply)) {
+      failedProbes += group.isProbe() && !(outcome instanceof Outcome.Reworded) ? 1 : 0;
       return outcome;
     }
     if (group.isProbe() && (!isOwn(reply) || !held.isEmpty())) {
@@ -122,18 +130,41 @@ final class NameCheck {
     return served.isOpen(model) && probes < MOST_PROBES;
   }
 
-  /** At least how many more probes the held replies wait for. */
-  int probesWanted() {
-    return !held.isEmpty() && isUndecided() ? Math.min(votes.missing(), MOST_PROBES - probes) : 0;
+  /**
+   * A batch's lines cannot vote, since a stand-in may write all of them. So its calls wait until
+   * probes have shown the name, and this says whether they still do.
+   */
+  boolean awaitsName(long now) {
+    batchesWaitSince = Math.min(batchesWaitSince, now);
+    return batchesWait();
   }
 
-  /** Whether the next probe is outside the budget, which may have room only for the rows. */
-  boolean hasFreeProbe() {
-    return probesWanted() > 0 && freeProbesSent < MOST_PROBES;
+  private boolean batchesWait() {
+    return batchesWaitSince != Long.MAX_VALUE
+        && model.kind() == Model.Kind.CHAT
+        && isUndecided()
+        && !served.hasGoneUnnamed()
+        && failedProbes < MOST_FAILED_PROBES_BEFORE_BATCHES
+        && loop.nanos() - batchesWaitSince < LONGEST_WAIT_OF_BATCHES;
+  }
+
+  /** At least how many more probes the held replies, or batches, wait for. */
+  int probesWanted() {
+    if (held.isEmpty() ? !batchesWait() : !isUndecided()) {
+      return 0;
+    }
+    // Most gateways use the model's own name, which one reply shows.
+    return held.isEmpty() && probes == 0 ? 1 : Math.min(votes.missing(), MOST_PROBES - probes);
+  }
+
+  /** A probe that it wants is outside the budget, which may have room only for the rows. */
+  void exemptFromBudget(CallGroup probe) {
+    probe.isFree = probesWanted() > 0 && freeProbesSent < MOST_PROBES;
+    probe.freesReplies = probe.isFree && !held.isEmpty();
   }
 
   void sent(CallGroup group) {
-    freeProbesSent += group.asksName ? 1 : 0;
+    freeProbesSent += group.isFree && !group.measuresContext && !group.provesSight ? 1 : 0;
   }
 
   /** Another site's replies can decide it too. */
@@ -175,6 +206,8 @@ final class NameCheck {
       LOG.warn("A reply is not used: {}", message);
     }
     return new Outcome.Unusable(
-        new Result.Failure(Answer.Reason.ATTEMPTS_USED_UP, message), reply.usage());
+        new Result.Failure(Answer.Reason.ATTEMPTS_USED_UP, message),
+        !reply.signature().countsNothing(),
+        reply.usage());
   }
 }

@@ -10,7 +10,7 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the name on which replies agree: one that leads all the others together. */
-public final class NameVotes {
+final class NameVotes {
   private static final int LEAD = 4;
 
   /** If a stand-in writes a third of the replies, it gets so far ahead once in a thousand times. */
@@ -20,7 +20,7 @@ public final class NameVotes {
   private final Set<String> seen = new HashSet<>();
 
   /** A reply that counts no tokens is no model's, and so has no vote. */
-  public void add(Signature reply) {
+  void add(Signature reply) {
     note(reply);
     if (!reply.countsNothing()) {
       votes.add(reply.stem());
@@ -33,7 +33,7 @@ public final class NameVotes {
   }
 
   /** The {@link Signature#stem} that has won, if any has. */
-  public @Nullable String winner() {
+  @Nullable String winner() {
     return missing() == 0 ? leader() : null;
   }
 

@@ -71,6 +71,10 @@ final class Packer {
                       List.of(ProbeMedia.like(type, padding))));
       return probe;
     }
+    return probeOfText(prompt, bytes, atFullCap);
+  }
+
+  CallGroup probeOfText(Prompt prompt, int bytes, boolean atFullCap) {
     int length = Math.max(bytes, ProbeText.USUAL_BYTES);
     int fullCap = prompt.fullCap(1, length);
     TokenLoad load =

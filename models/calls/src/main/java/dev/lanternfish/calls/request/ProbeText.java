@@ -14,7 +14,16 @@ final class ProbeText {
   private ProbeText() {}
 
   static byte[] of(long nonce, long bytes) {
-    String text = start(nonce) + FILLER.repeat((int) (bytes / FILLER.length()) + 1);
+    return filled(nonce, FILLER, bytes);
+  }
+
+  /** No line of it is another probe's, since a server that cuts a text may keep only its end. */
+  static byte[] uncachable(long nonce, long bytes) {
+    return filled(nonce, " Skip line " + HexFormat.of().toHexDigits(nonce, 5) + ".", bytes);
+  }
+
+  private static byte[] filled(long nonce, String filler, long bytes) {
+    String text = start(nonce) + filler.repeat((int) (bytes / filler.length()) + 1);
     return Arrays.copyOf(text.getBytes(UTF_8), (int) bytes);
   }
 

@@ -69,6 +69,13 @@ final class Probes {
     return withNonce(packer.probe(sitePrompt(), bytes, true));
   }
 
+  /** One for a {@link CutCheck}. */
+  CallGroup uncachable(int bytes) {
+    CallGroup probe = withNonce(packer.probeOfText(sitePrompt(), bytes, false));
+    probe.measuresContext = true;
+    return probe;
+  }
+
   private CallGroup withNonce(CallGroup probe) {
     probe.nonce = random.nextLong();
     return probe;

@@ -114,8 +114,11 @@ final class Replies {
               now);
         }
       }
-      case Outcome.Unusable(Result.Failure failure, _) ->
-          refused(group, new FailureCause(failure, FailureCause.Kind.UNEXPLAINED), "", now);
+      case Outcome.Unusable(Result.Failure failure, boolean byAnotherModel, _) -> {
+        FailureCause.Kind kind =
+            byAnotherModel ? FailureCause.Kind.ANOTHER_MODEL : FailureCause.Kind.UNEXPLAINED;
+        refused(group, new FailureCause(failure, kind), "", now);
+      }
       case Outcome.Fatal(SqlException error, String detail, boolean unpaid, _) -> {
         FailureCause.Kind kind = unpaid ? FailureCause.Kind.NO_CREDIT : FailureCause.Kind.DENIAL;
         refused(group, String.valueOf(error.getMessage()), detail, kind, now);

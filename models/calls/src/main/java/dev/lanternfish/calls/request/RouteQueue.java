@@ -23,6 +23,7 @@ import dev.lanternfish.gateway.provider.Result;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -74,6 +75,7 @@ final class RouteQueue
   private final ProbeTiming<RouteQueue> probeTiming;
   private final RowChoice<RouteQueue> rows;
   private final NameCheck names;
+  private final CutCheck cuts;
   private final Replies replies;
   private final FlexBackoff flexBackoff = new FlexBackoff();
   private long lastSentAt = Long.MIN_VALUE / 2;
@@ -108,6 +110,7 @@ final class RouteQueue
     sight = new SightProof(model, remote, packer, sender, site);
     probes = new Probes(model, remote, packer, site.loop().random());
     names = new NameCheck(model, remote.servedName(model), site.loop());
+    cuts = new CutCheck(site.loop(), monitor);
     probeTiming =
         new ProbeTiming<>(
             this,
@@ -143,6 +146,15 @@ final class RouteQueue
 
   int groupLimit() {
     return packer.groupLimit();
+  }
+
+  /** Has probes find the name in the gateway's replies. Says whether that is still awaited. */
+  boolean awaitsName(long now) {
+    return inUse && model.gateway().batching().batch() && names.awaitsName(now);
+  }
+
+  Stream<String> learnedName() {
+    return Stream.ofNullable(remote.servedName(model).learned(model));
   }
 
   RequestForm form(Question question) {
@@ -249,6 +261,7 @@ final class RouteQueue
     role = Role.DROPPED;
     sender.remove(this);
     names.abortHeld();
+    cuts.abortHeld();
     for (CallGroup group : List.copyOf(open)) {
       RouteQueue heir =
           group.calls.stream().map(heirs).filter(Objects::nonNull).findFirst().orElse(null);
@@ -368,7 +381,7 @@ final class RouteQueue
 
   boolean isProbeDue(long now) {
     if (sight.unproven(now) == null) {
-      return probeTiming.isDue(now);
+      return cuts.isProbeDue(now) || probeTiming.isDue(now);
     }
     // Until the proof, every probe is one of sight. An answer to another would hide its outage.
     boolean rowsAwaitProof = inUse && backlog() > 0 && monitor.breaker.mayProbe(now);
@@ -414,11 +427,17 @@ final class RouteQueue
       return isProbeDue(now) ? probeOfSight(medium, heaviest) : null;
     }
     boolean flex = usesFlex() && !flexBackoff.isGivenUp(now);
-    if (isProbeDue(now)) {
+    if (cuts.isProbeDue(now)) {
+      CallGroup probe = cuts.probe(probes);
+      if (sender.weight(probe.load()) <= heaviest) {
+        return probe;
+      }
+    }
+    if (probeTiming.isDue(now)) {
       boolean isShort = monitor.breaker.isOpen() || names.probesWanted() > 0;
       int bytes = isShort ? 0 : attribution.controlBytes(now);
       CallGroup probe = probes.next(bytes, site.standing().awaitsValue());
-      probe.asksName = names.hasFreeProbe();
+      names.exemptFromBudget(probe);
       if (sender.weight(probe.load()) <= heaviest) {
         return probe;
       }
@@ -462,6 +481,7 @@ final class RouteQueue
     attribution.heldForLength().forEach(call -> siblings.passOn(call, this));
     if (!inUse) {
       names.abortHeld();
+      cuts.abortHeld();
       for (Call call :
           ImmutableList.copyOf(Iterables.concat(calls.queued, calls.resting)).reverse()) {
         if (role != Role.MAIN || !attribution.holdsForLength(call)) {
@@ -501,6 +521,7 @@ final class RouteQueue
     attribution.sent(group, now);
     probeTiming.sent(group, now);
     names.sent(group);
+    cuts.sent(group);
     sight.sent(group, now);
     for (Call call : group.calls) {
       site.stragglers().endReplacement(call);
@@ -518,7 +539,7 @@ final class RouteQueue
 
   @Override
   public boolean holdsBack(CallGroup group, Outcome outcome, long now) {
-    boolean held = names.holdsBack(group, outcome, now);
+    boolean held = names.holdsBack(group, outcome, now) || cuts.holdsBack(group, outcome, now);
     if (held) {
       wake();
     }
@@ -527,7 +548,7 @@ final class RouteQueue
 
   @Override
   public void ended(CallGroup group, Outcome unscreened, long now) {
-    Outcome outcome = names.screen(group, unscreened);
+    Outcome outcome = cuts.screen(group, names.screen(group, unscreened));
     boolean answered = outcome instanceof Outcome.Answered;
     if (group.flex) {
       flexBackoff.replied(outcome);
@@ -546,6 +567,8 @@ final class RouteQueue
         answered && now - group.sentAt < tally().hedgeAfterNanos());
     if (group.isInherited()) {
       Replies.inherited(group, outcome);
+    } else if (group.measuresContext) {
+      cuts.probed(group, outcome, now);
     } else if (group.provesSight && answered) {
       // It says nothing of the site's own question, so it is no evidence against a row.
       monitor.replied(group, now);
@@ -600,6 +623,7 @@ final class RouteQueue
     open.unlink(group);
     group.silence().ended(group.sentAt, heard);
     names.closed(group);
+    cuts.closed(group);
     probeTiming.ended(group);
     sight.closed(group);
     if (group.purpose() == SiteTally.Purpose.HEDGE && !group.isInherited()) {

@@ -10,10 +10,12 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServedName {
   private boolean usesOwnName;
+  private boolean hasGoneUnnamed;
   private @Nullable String agreed;
 
   /** A gateway that answers under the model's own name has no other for it. */
   void observe(Signature reply, Model model) {
+    hasGoneUnnamed |= reply.name().isEmpty();
     usesOwnName = usesOwnName || (!reply.countsNothing() && reply.names(model));
   }
 
@@ -27,7 +29,7 @@ public final class ServedName {
     if (reply.name().isEmpty()) {
       return true;
     }
-    boolean hasOtherName = !usesOwnName && model.servedAs().isEmpty() && agreed != null;
+    boolean hasOtherName = learned(model) != null;
     // A guardrail in front of such a gateway can only echo the name that it was asked for.
     return reply.names(model)
         ? !(hasOtherName && reply.countsNothing())
@@ -37,6 +39,15 @@ public final class ServedName {
   /** Whether a name on which replies agree may yet be taken for the model's. */
   public boolean isOpen(Model model) {
     return !usesOwnName && model.servedAs().isEmpty() && agreed == null;
+  }
+
+  boolean hasGoneUnnamed() {
+    return hasGoneUnnamed;
+  }
+
+  /** The {@link Signature#stem} on which probes have agreed, if that counts. */
+  @Nullable String learned(Model model) {
+    return !usesOwnName && model.servedAs().isEmpty() ? agreed : null;
   }
 
   void agree(String stem) {

@@ -118,7 +118,7 @@ final class SightProof {
                             medium == Medium.PDF
                                 ? ProbeMedia.pageOf(digits)
                                 : ProbeMedia.pictureOf(digits)))));
-    probe.provesSightFree = billedProbes < MOST_FREE_PROBES;
+    probe.isFree = billedProbes < MOST_FREE_PROBES;
     return probe;
   }
 

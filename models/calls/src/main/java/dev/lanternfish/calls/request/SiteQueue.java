@@ -125,6 +125,20 @@ public final class SiteQueue {
     return routes.through(gateway) instanceof RouteQueue route ? route.form(asked) : null;
   }
 
+  /** Whether batches must wait for probes to show what a gateway calls the model. */
+  public boolean awaitsNames() {
+    long now = loop.nanos();
+    List<RouteQueue> unknown =
+        routes.all().stream().filter(route -> route.awaitsName(now)).toList();
+    unknown.forEach(route -> route.offer(now));
+    return !unknown.isEmpty();
+  }
+
+  /** The undeclared names that probes have shown the model to have. */
+  public List<String> learnedNames() {
+    return routes.all().stream().flatMap(RouteQueue::learnedName).distinct().toList();
+  }
+
   private Prompt sitePrompt() {
     return routes.all().getFirst().probes.sitePrompt();
   }

@@ -55,6 +55,7 @@ class BatchCollectorTest implements Delivery.Sink {
       new Model("small", gateway, Model.Kind.CHAT, "quill", 1, 2, 0, 0, 1, Duration.ofDays(1), 1);
   private final List<Delivery.Item> delivered = new ArrayList<>();
   private final Set<String> agreedNames = new HashSet<>();
+  private List<String> liveNames = List.of();
   @TempDir private Path scratch;
 
   @Test
@@ -79,8 +80,15 @@ class BatchCollectorTest implements Delivery.Sink {
   }
 
   @Test
-  void onlyTheNameThatMostLinesGiveIsAgreedOn() {
-    collect(IntStream.range(0, 30).mapToObj(i -> signed(i % 5 == 0 ? "pebble" : "atlas")).toList());
+  void aBatchThatAStandInWroteInFullShowsNoName() {
+    collect(IntStream.range(0, 30).mapToObj(_ -> signed("pebble")).toList());
+    assertThat(agreedNames).isEmpty();
+  }
+
+  @Test
+  void onlyTheNameOfLiveProbesIsAgreedOn() {
+    liveNames = List.of("atlas");
+    collect(IntStream.range(0, 30).mapToObj(i -> signed(i % 5 == 0 ? "atlas" : "pebble")).toList());
     assertThat(agreedNames).containsExactly("atlas");
   }
 
@@ -139,7 +147,8 @@ class BatchCollectorTest implements Delivery.Sink {
             0);
     var owner = new Shortfall(store, survey, Runnable::run);
     for (int i = 0; i < lines; i++) {
-      owner.add(0, form, new CallKey(i + 1, i + 1, i + 1, 0), ("ticket " + i).getBytes(UTF_8));
+      owner.add(
+          0, form, liveNames, new CallKey(i + 1, i + 1, i + 1, 0), ("ticket " + i).getBytes(UTF_8));
     }
     return owner.finish().join().files().getFirst();
   }

@@ -113,7 +113,7 @@ class BatchFilesTest {
   void aLineNamesTheModelAsItsGatewayDoes() {
     List<byte[]> texts = List.of("a \"quill\"".getBytes(UTF_8));
     Model west = model.via(new Route(GATEWAY, "quill-west", model.prices(), false));
-    BatchLine line = BatchLine.of(prompt, List.of(keyOf("")), texts, 0);
+    BatchLine line = BatchLine.of(prompt, List.of(keyOf("")), texts, 0, List.of());
     assertThat(line.bodyFor(west))
         .asString(UTF_8)
         .isEqualTo(line.body().toStringUtf8().replace(":\"quill\"", ":\"quill-west\""))
@@ -136,7 +136,7 @@ class BatchFilesTest {
             });
     shortfalls
         .of(survey)
-        .add(0, new RequestForm(prompt, 1, 100, true, 0), keyOf("a"), new byte[] {'a'});
+        .add(0, new RequestForm(prompt, 1, 100, true, 0), List.of(), keyOf("a"), new byte[] {'a'});
     for (int minute = 0; minute < 200; minute++) {
       nanos.addAndGet(Duration.ofMinutes(1).toNanos());
       shortfalls.closeAbandoned(runs ? List.of(survey.id()) : List.of());
@@ -149,7 +149,11 @@ class BatchFilesTest {
     for (int i = from; i < to; i++) {
       String text = "ticket " + i;
       owner.add(
-          0, new RequestForm(prompt, packRows, 10_000, true, 0), keyOf(text), text.getBytes(UTF_8));
+          0,
+          new RequestForm(prompt, packRows, 10_000, true, 0),
+          List.of(),
+          keyOf(text),
+          text.getBytes(UTF_8));
     }
     return owner.finish().join();
   }

@@ -109,18 +109,6 @@ class BatchRaceTest extends Simulated {
     assertThat(liveCallsOfJob()).isEqualTo(bought);
   }
 
-  @Test
-  @KnownBug(value = "Z5201", failure = "expected: 20 but was")
-  void aBatchByAnotherIsNotUsedEvenIfItIsCollectedFirst() {
-    gateway.signs = _ -> "";
-    query.cancel();
-    world.time.run(20);
-    collectBatch("pebble", true);
-    collectBatch(List.of(), "quill", true);
-
-    assertThat(liveCallsOfJob()).isEqualTo(TEXTS.size());
-  }
-
   private void collectBatch() {
     collectBatch("", false);
   }

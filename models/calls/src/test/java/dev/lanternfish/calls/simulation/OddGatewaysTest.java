@@ -27,6 +27,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -142,6 +143,55 @@ class OddGatewaysTest extends Simulated {
             text ->
                 job.outcomes.get(text) instanceof Answer.Value
                     == text.length() <= 4 * gateway.contextTokens);
+  }
+
+  /** The oracle is the server's own context. Another client has filled its cache. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+  void aCachedStartThatIsNotCountedIsNoCutAndNoRowIsBoughtTwice(int seed) {
+    var random = new Random(seed * 1_000_003L);
+    start(seed, 1 + random.nextInt(3), new Quota(300, 0, 0, 0));
+    gateway.omitsCachedStart = true;
+    gateway.contextTokens = seed % 2 == 0 ? 12_000 : Long.MAX_VALUE;
+    gateway.failShare = seed % 3 == 0 ? 0.3 : 0;
+    String rules = "A rule is here. ".repeat(random.nextInt(700, 2000));
+    gateway.arrivals.add(new Arrival("another", List.of(rules), 1, 0));
+    List<String> texts =
+        IntStream.range(0, 40)
+            .mapToObj(
+                i ->
+                    rules
+                        + i
+                        + " The parcel is late."
+                            .repeat(i % 10 == 7 ? 9000 : random.nextInt(110, 200)))
+            .toList();
+    Run job = world.job(texts);
+    job.function = ModelFunction.COMPLETE;
+    assertThat(job.finish().error).isNull();
+    assertThat(texts)
+        .allMatch(
+            text ->
+                job.outcomes.get(text) instanceof Answer.Value
+                    == text.length() / 4 <= gateway.contextTokens);
+    assertThat(gateway.arrivals)
+        .filteredOn(request -> !request.isProbe() && request.status == 200)
+        .hasSize(1 + texts.size());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"quill, 2", "quill, 50", "atlas, 3", "atlas, 200"})
+  void aRouterThatGivesSomeTextsToAnUndeclaredModelFailsTheStatementAndNoRow(
+      String usual, int oneIn) {
+    gateway.signs = _ -> usual;
+    world.job(rows("earlier", 50)).finish().assertRight();
+    gateway.oddly =
+        request ->
+            request.texts.getFirst().hashCode() % oneIn == 0
+                ? standIn("pebble").apply(request)
+                : null;
+    Run job = world.job(rows("row", 1000)).finish();
+    job.assertRightSoFar();
+    assertFailedFor(job, "\"pebble\"", "served_as");
   }
 
   @Test
@@ -262,9 +312,12 @@ class OddGatewaysTest extends Simulated {
   }
 
   @Test
-  void aTextThatOnlyAStandInAnswersFailsAlone() {
+  void aTextThatOnlyAGuardrailAnswersFailsAlone() {
+    var notice = new HashMap<>(chat("Blocked.", "stop", "guardrail"));
+    notice.put("usage", Map.of("prompt_tokens", 0, "completion_tokens", 0));
     gateway.oddly =
-        request -> request.texts.contains("CUTOFF") ? standIn("guardrail").apply(request) : null;
+        request ->
+            request.texts.contains("CUTOFF") ? reply(200, notice, false).apply(request) : null;
     world.job(with(rows("row", 200), "CUTOFF")).finish().assertRight();
   }
 

@@ -3,6 +3,7 @@ package dev.lanternfish.calls.simulation;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Strings;
 import dev.lanternfish.calls.send.Transmitter;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.core.Json;
@@ -160,6 +161,9 @@ final class Service {
   /** It reads so many tokens of each text, and says nothing of the rest. */
   long contextTokens = Long.MAX_VALUE;
 
+  /** Whether it leaves out of its count the start that a text shares with any earlier one. */
+  boolean omitsCachedStart;
+
   /** What it sends in place of its usual reply, if anything. */
   Function<Arrival, @Nullable Odd> oddly = _ -> null;
 
@@ -313,6 +317,16 @@ final class Service {
             .mapToDouble(text -> Math.max(0, text.length() * density - contextTokens))
             .sum();
     arrival.inputTokens = extraTokens + (long) Math.ceil(bytes * density - unread);
+    if (omitsCachedStart) {
+      String text = arrival.texts.getFirst();
+      int cached =
+          arrivals.stream()
+              .filter(other -> other != arrival && other.status == 200)
+              .mapToInt(other -> Strings.commonPrefix(text, other.texts.getFirst()).length())
+              .max()
+              .orElse(0);
+      arrival.inputTokens -= (long) Math.min(cached * density, contextTokens);
+    }
     Map<String, Object> body =
         new HashMap<>(
             request.has("input") ? embeddings(arrival) : chat(arrival, fieldOfRows(request, "id")));

@@ -69,7 +69,7 @@ final class ChatAnswers {
     }
     if (completion.ending() == Completion.Ending.UNKNOWN
         && (results == null || results.getFirst() instanceof Result.Failure)) {
-      return new Outcome.Unusable(UNKNOWN_ENDING, completion.usage());
+      return new Outcome.Unusable(UNKNOWN_ENDING, false, completion.usage());
     }
     return results == null
         ? new Outcome.BadPack(completion.usage())

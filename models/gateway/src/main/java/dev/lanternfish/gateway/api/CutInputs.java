@@ -14,10 +14,11 @@ import java.util.List;
  * half of the text is lost. A model with {@code max_input_bytes} is declared to read all that it is
  * sent, and is not checked.
  *
- * @param smallestContext a lower count is no cut, but a gateway that does not really count
+ * @param isChat whether the server may have a cache, whose tokens it may leave out of its count
  * @param leastTokens what every count of the request's whole texts reaches
  */
-record CutInputs(int smallestContext, long leastTokens) {
+record CutInputs(boolean isChat, long leastTokens) {
+  // A lower count is no cut, but a gateway that does not really count.
   private static final int SMALLEST_CHAT_CONTEXT = 500;
   private static final int SMALLEST_EMBEDDING_CONTEXT = 120;
 
@@ -31,11 +32,11 @@ record CutInputs(int smallestContext, long leastTokens) {
 
   /** The instruction is not counted, since a server may leave out what it has cached. */
   static CutInputs ofChat(Model model, List<byte[]> texts) {
-    return of(model, SMALLEST_CHAT_CONTEXT, texts);
+    return of(model, true, texts);
   }
 
   static CutInputs ofEmbeddings(Model model, List<byte[]> texts) {
-    return of(model, SMALLEST_EMBEDDING_CONTEXT, texts);
+    return of(model, false, texts);
   }
 
   /** No cut shows in a text to embed of so many bytes, whatever the context. */
@@ -55,20 +56,24 @@ record CutInputs(int smallestContext, long leastTokens) {
         doesNotCount ? 2L * text.length : usage.inputTokens() * MOST_BYTES_PER_TOKEN);
   }
 
-  private static CutInputs of(Model model, int smallestContext, List<byte[]> texts) {
+  private static int smallestContext(boolean isChat) {
+    return isChat ? SMALLEST_CHAT_CONTEXT : SMALLEST_EMBEDDING_CONTEXT;
+  }
+
+  private static CutInputs of(Model model, boolean isChat, List<byte[]> texts) {
     if (model.maxInputBytes() > 0) {
-      return new CutInputs(smallestContext, 0);
+      return new CutInputs(isChat, 0);
     }
     long bytes = 0;
     for (byte[] text : texts) {
       bytes += text.length;
     }
     long least = bytes / MOST_BYTES_PER_TOKEN;
-    if (least > smallestContext) {
+    if (least > smallestContext(isChat)) {
       long words = texts.stream().mapToLong(CutInputs::words).sum();
       least = Math.min(least, (long) (words * LEAST_TOKENS_PER_WORD));
     }
-    return new CutInputs(smallestContext, least);
+    return new CutInputs(isChat, least);
   }
 
   /** Bytes alone would not do, since one token can hold a whole line of spaces or dashes. */
@@ -101,7 +106,7 @@ record CutInputs(int smallestContext, long leastTokens) {
     // Some gateways leave the cache's tokens out of the input. For the others this errs upwards.
     long counted = usage.inputTokens() + usage.cachedTokens() + usage.cacheWriteTokens();
     if (counted >= leastTokens
-        || counted < smallestContext
+        || counted < smallestContext(isChat)
         || !(outcome instanceof Outcome.Answered answered)) {
       return outcome;
     }
@@ -111,6 +116,10 @@ record CutInputs(int smallestContext, long leastTokens) {
     String message =
         "the gateway counted only %d tokens of the input; if it cut none, set the model's max_input_bytes"
             .formatted(usage.inputTokens());
-    return answered.with(List.of(new Result.Failure(Reason.INPUT_TOO_LONG, message)), usage);
+    return new Outcome.Answered(
+        List.of(new Result.Failure(Reason.INPUT_TOO_LONG, message)),
+        usage,
+        answered.signature(),
+        isChat ? new Outcome.Undercount(leastTokens, answered.results()) : null);
   }
 }

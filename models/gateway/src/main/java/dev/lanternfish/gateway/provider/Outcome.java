@@ -4,6 +4,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Model;
 import java.time.Duration;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** What a reply says. Who is to blame for a failure is for the caller to prove. */
 public sealed interface Outcome {
@@ -20,8 +21,15 @@ public sealed interface Outcome {
 
   /**
    * @param results one for each input, in the inputs' order
+   * @param undercount null unless its input has failed only for the reply's count of tokens
    */
-  record Answered(List<Result> results, TokenUsage usage, Signature signature) implements Outcome {
+  record Answered(
+      List<Result> results, TokenUsage usage, Signature signature, @Nullable Undercount undercount)
+      implements Outcome {
+    public Answered(List<Result> results, TokenUsage usage, Signature signature) {
+      this(results, usage, signature, null);
+    }
+
     public Answered with(List<Result> others, TokenUsage billed) {
       return new Answered(others, billed, signature);
     }
@@ -34,12 +42,23 @@ public sealed interface Outcome {
   }
 
   /**
+   * A chat reply counted too few tokens for its text. The server has either cut the text, or left
+   * out a start that it had cached.
+   *
+   * @param leastTokens the server has read the text whole if its context holds so many
+   * @param ifWhole what the reply then says
+   */
+  record Undercount(long leastTokens, List<Result> ifWhole) {}
+
+  /**
    * It has the form of an answer, but is not known to be the model's whole answer. That may be the
    * gateway's doing or the input's.
    *
    * @param failure a whole sentence, for a row or a statement that gets nothing else
+   * @param byAnotherModel whether a model has answered under a name that is not declared
    */
-  record Unusable(Result.Failure failure, TokenUsage usage) implements Outcome {}
+  record Unusable(Result.Failure failure, boolean byAnotherModel, TokenUsage usage)
+      implements Outcome {}
 
   /** A reply about several rows that cannot be trusted: each row must be asked about alone. */
   record BadPack(TokenUsage usage) implements Outcome {}

@@ -9,7 +9,6 @@ import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Signature;
 import dev.lanternfish.gateway.provider.TokenUsage;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
@@ -114,14 +113,14 @@ class DoubtfulRepliesTest extends ProviderFixture {
   }
 
   @Test
-  @KnownBug(value = "Z5271", failure = "but was: .INPUT_TOO_LONG")
-  void norIsAStartThatTextsShare() {
+  void aLowCountKeepsItsAnswerInCaseAStartWasCached() {
     Prompt complete = prompt(ModelFunction.COMPLETE);
-    String rules = "A rule is here. ".repeat(700);
-    String ticket = "The parcel is late. ".repeat(120);
-    counted(complete, rules + "The first ticket.", rules.length() / 4 + 5);
-
-    assertThat(counted(complete, rules + ticket, ticket.length() / 4)).isEqualTo("Late.");
+    String body =
+        "{'choices':[{'message':{'content':'Late.'}}],'usage':{'prompt_tokens':600,'completion_tokens':2}}";
+    var reply = (Outcome.Answered) read(complete, texts("A rule is here. ".repeat(900)), 200, body);
+    assertThat(values(complete, reply)).containsExactly("INPUT_TOO_LONG");
+    assertThat(values(complete, reply.with(reply.undercount().ifWhole(), reply.usage())))
+        .containsExactly("Late.");
   }
 
   private static Object counted(Prompt prompt, String text, int tokens) {

@@ -395,7 +395,9 @@ class BatchSimulationTest {
       for (int i = 0; i < INPUTS; i++) {
         byte[] text = (job + " text " + i).getBytes(UTF_8);
         var key = new CallKey(random.nextLong(), random.nextLong(), random.nextLong(), 0);
-        shortfalls.of(survey).add(0, new RequestForm(prompt, 1, 1000, true, 0), key, text);
+        shortfalls
+            .of(survey)
+            .add(0, new RequestForm(prompt, 1, 1000, true, 0), List.of(), key, text);
         Prompt.Encoded live = prompt.encode(List.of(text), prompt.fullCap(1, text.length));
         var reply =
             (Outcome.Answered) live.decoder().decode(SimulatedProvider.answer(live.post().body()));

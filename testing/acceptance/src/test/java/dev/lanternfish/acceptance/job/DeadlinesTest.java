@@ -30,6 +30,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Jobs with a deadline, judged at the provider and against the same statements run live. */
@@ -77,7 +78,7 @@ class DeadlinesTest {
         """
         CREATE GATEWAY %1$s WITH (url = '%2$s', requests_per_second = 10000, http = '2',
           batch = 'on', batch_poll = '50ms', batch_max_requests = 100);
-        CREATE MODEL small WITH (gateway = '%1$s', kind = 'chat', name = 'quill', input_price = 0.15, output_price = 0.6);
+        CREATE MODEL small WITH (gateway = '%1$s', kind = 'chat', name = 'quill', served_as = 'quill', input_price = 0.15, output_price = 0.6);
         CREATE MODEL vectors WITH (gateway = '%1$s', kind = 'embedding', name = 'embed', input_price = 0.15);
         SET model_hedging = off"""
             .formatted(gateway, provider.url()));
@@ -122,6 +123,19 @@ class DeadlinesTest {
     sql.run("SET small_table_rows = 10");
     assertThat(run("1 hour", query)).isEmpty();
     assertThat(stats().arrivals).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"quill, quill, 0", "atlas, atlas, 0", "quill, pebble, 400", "atlas, pebble, 400"})
+  void withoutServedAsABatchCountsOnlyUnderTheNameOfLiveProbes(
+      String live, String batch, int boughtLive) throws SQLException {
+    sql.run("ALTER MODEL small RESET (served_as)");
+    configure(Map.of("served_model", live, "batch_served_model", batch));
+    run("1 hour", SUMMARIES);
+    assertThat(column("batched_calls")).isEqualTo("400");
+    assertThat(column("calls - batched_calls")).isEqualTo(Integer.toString(boughtLive));
+    assertThat(stats().arrivals - boughtLive).as("probes").isBetween(1L, 2 * 4L);
+    assertLiveRows(SUMMARIES);
   }
 
   @Test

@@ -80,7 +80,7 @@ class GeneratedDeadlinesTest {
           CREATE TABLE watched AS SELECT id, 'ticket ' || id AS body FROM generate_series(1, 4) id;
           CREATE GATEWAY patient WITH (url = '%s', requests_per_second = 10000, http = '2',
             batch = 'on', batch_poll = '50ms');
-          CREATE MODEL quill WITH (gateway = 'patient', input_price = 0.15, output_price = 0.6);
+          CREATE MODEL quill WITH (gateway = 'patient', served_as = 'quill', input_price = 0.15, output_price = 0.6);
           ALTER MODEL quill SET DEFAULT"""
               .formatted(PROVIDER.url()));
     }

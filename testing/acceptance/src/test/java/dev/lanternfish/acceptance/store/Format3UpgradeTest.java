@@ -65,7 +65,8 @@ class Format3UpgradeTest extends LateFormat2UpgradeTest {
       sql.run("RESUME JOB batched; WAIT FOR JOB batched");
 
       assertThat(sql.rows("SELECT * FROM overnight ORDER BY id")).isEqualTo(summaries("batched"));
-      assertThat(other.client().stats().calls()).isEqualTo(60);
+      assertThat(other.client().stats().batches.billedLines).isEqualTo(60);
+      assertThat(other.client().stats().arrivals).as("probes for the model's name").isEqualTo(1);
       assertThat(provider.posts()).isEmpty();
     }
   }
