@@ -6,6 +6,7 @@ import com.google.common.base.Ascii;
 import dev.lanternfish.bench.job.StoreWorkload.Run;
 import dev.lanternfish.bench.job.StoreWorkload.Step;
 import dev.lanternfish.server.NodeMemory;
+import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.SortedMap;
@@ -29,6 +30,16 @@ public final class StoreRequestsBench implements Callable<Integer> {
   @Option(names = "--times", description = "Scans at once, and also estimates and small queries.")
   int times = 30;
 
+  @Option(
+      names = "--owner-change",
+      paramLabel = "MILLIONS",
+      description =
+          "Instead, store so many answers, and grow from half the last size to all of it.")
+  int ownerChangeMillions;
+
+  @Option(names = "--seconds", description = "How long queries go on after that change.")
+  int seconds = 45;
+
   private static RigOptions defaults() {
     var options = new RigOptions();
     options.rows = 4_000_000;
@@ -39,6 +50,12 @@ public final class StoreRequestsBench implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    if (ownerChangeMillions > 0) {
+      checkArgument(options.minio != null && options.connect == null, "give --minio");
+      OwnerChange.run(
+          options, sizes.getLast(), ownerChangeMillions * 1_000_000L, Duration.ofSeconds(seconds));
+      return 0;
+    }
     SortedMap<Integer, Run> bySize = run();
     List<Run> runs = List.copyOf(bySize.values());
     row("workers", bySize.keySet(), workers -> workers);
