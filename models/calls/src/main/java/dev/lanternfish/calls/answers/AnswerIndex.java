@@ -72,7 +72,8 @@ final class AnswerIndex implements AutoCloseable {
   }
 
   /**
-   * Adds what a segment has, except where an answer that is as new is known.
+   * Adds what a segment has, except where a newer answer is known. One that is known already is
+   * forgotten with this segment from now on.
    *
    * @param replaced hears the fingerprints that had an older one
    */
@@ -89,6 +90,8 @@ final class AnswerIndex implements AutoCloseable {
           if (known != null) {
             replaced.accept(each.bits());
           }
+        } else if (known.storedAtMillis() == each.storedAtMillis()) {
+          table.put(each.bits(), known.inSeries(segment.series()));
         }
       }
     }
@@ -110,10 +113,6 @@ final class AnswerIndex implements AutoCloseable {
     if (isSound(generation)) {
       taken.row(namespace).computeIfAbsent(segment, _ -> new BitSet()).or(shards);
     }
-  }
-
-  synchronized void forget(long namespace, Segment.Name segment) {
-    taken.remove(namespace, segment);
   }
 
   synchronized void forgetSeries(long namespace, Set<Long> series) {
@@ -155,6 +154,10 @@ final class AnswerIndex implements AutoCloseable {
     try (PlaceTable _ = tables.remove(namespace)) {
       taken.row(namespace).clear();
     }
+  }
+
+  synchronized long size(long namespace) {
+    return tables.get(namespace) instanceof PlaceTable table ? table.size() : 0;
   }
 
   synchronized long diskBytes() {

@@ -1,32 +1,36 @@
 package dev.lanternfish.calls.answers;
 
-import com.google.common.util.concurrent.Striped;
-import dev.lanternfish.calls.answers.SegmentListing.Listed;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
+import dev.lanternfish.calls.answers.Manifest.Change;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.AnswerLifetime;
+import dev.lanternfish.net.Method;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.BitSet;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.concurrent.locks.Lock;
-import java.util.concurrent.locks.ReadWriteLock;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One worker's share of compacting the store's answers and deleting expired ones. Methods block.
+ * Hands out the merges of the namespaces whose manifests this worker writes, and runs those that it
+ * is handed. Methods block.
  */
 final class Compactor {
   private static final Logger LOG = LoggerFactory.getLogger(Compactor.class);
@@ -37,129 +41,173 @@ final class Compactor {
   /** How long a file that could not be read is left out, so that the others are still merged. */
   private static final Duration SET_ASIDE = Duration.ofHours(1);
 
-  final ManifestWriter manifests;
+  private static final Duration REST_AFTER_FAILURE = Duration.ofSeconds(5);
+
+  /** For each namespace. Large merges leave one place to segments, which a new owner must index. */
+  private static final int MERGES_AT_ONCE = 4;
+
+  /** The call fails sooner if its worker is lost. The reply has the inputs that are unreadable. */
+  private static final Method<Order, String[]> MERGE =
+      new Method<>("answers.merge", Order.class, String[].class, Duration.ofHours(1));
+
+  /**
+   * @param inputs the files to merge, as if they were added
+   * @param storeMillis a time that the store's clock has reached
+   */
+  record Order(long namespace, Change inputs, long storeMillis) {}
+
+  private record Running(long namespace, Peer worker, List<AnswerFile> inputs) {}
+
   private final ObjectStore store;
   private final AnswerStore.Node node;
   private final Membership membership;
-  private final LocalAnswers local;
+  private final ManifestWriters manifests;
   private final Retirements retirements;
+  private final Path scratch;
   private final CompactionPolicy policy = CompactionPolicy.DEFAULT;
-  private final Map<Long, Watched> watched = new ConcurrentHashMap<>();
-  private final Map<String, Long> unreadableAtMillis = new ConcurrentHashMap<>();
-  private final Striped<ReadWriteLock> merging = Striped.lazyWeakReadWriteLock(1 << 16);
 
-  /** Apart from {@link #merging}, which a merge holds while another thread writes its manifest. */
-  private final Striped<ReadWriteLock> writingManifest = Striped.lazyWeakReadWriteLock(1 << 16);
+  private final Set<Running> running = ConcurrentHashMap.newKeySet();
+
+  /** The inputs of merges that have ended, until the manifest is seen to lack them. */
+  private final Cache<String, Boolean> resting =
+      CacheBuilder.newBuilder().expireAfterWrite(REST_AFTER_FAILURE).build();
+
+  private final Cache<String, Boolean> unreadable =
+      CacheBuilder.newBuilder().expireAfterWrite(SET_ASIDE).build();
 
   private volatile boolean closed;
 
-  private static final class Watched {
-    final CacheNamespace namespace;
-    final SegmentLoader loader;
-
-    /** An idle namespace is not listed. */
-    final AtomicLong dueAtMillis = new AtomicLong();
-
-    /** A restored store has runs, but no manifest of them. */
-    volatile boolean runsEntered;
-
-    Watched(CacheNamespace namespace, SegmentLoader loader) {
-      this.namespace = namespace;
-      this.loader = loader;
-    }
-  }
-
-  Compactor(ObjectStore store, AnswerStore.Node node, LocalAnswers local, Retirements retirements) {
+  /** Registers its handler. */
+  Compactor(
+      ObjectStore store,
+      AnswerStore.Node node,
+      ManifestWriters manifests,
+      Retirements retirements,
+      Path scratch) {
     this.store = store;
     this.node = node;
     this.membership = node.membership();
-    this.local = local;
+    this.manifests = manifests;
     this.retirements = retirements;
-    manifests = new ManifestWriter(node.rpc(), membership, this::writeManifest);
+    this.scratch = scratch;
+    node.rpc().handleBlocking(MERGE, (_, order) -> carryOut(order));
   }
 
-  void watch(CacheNamespace namespace, SegmentLoader loader) {
-    watched.put(namespace.id(), new Watched(namespace, loader));
+  /** Does what is due for each manifest that is written here. One thread calls it. */
+  void review() {
+    manifests
+        .here()
+        .forEach(
+            (namespace, writer) -> {
+              try {
+                review(namespace, writer);
+              } catch (RuntimeException e) {
+                LOG.debug("the upkeep of a manifest of answers will be tried again", e);
+              }
+            });
   }
 
-  /** Its files or its owners have changed. */
-  void review(long namespace) {
-    if (watched.get(namespace) instanceof Watched each) {
-      each.dueAtMillis.set(0);
+  private void review(long namespace, ManifestWriter writer) {
+    if (closed || retirements.isRetired(namespace)) {
+      return;
     }
-  }
-
-  /** Takes a namespace that was retired. Once this returns, nothing more is written for it. */
-  void forget(long namespace) {
-    watched.remove(namespace);
-    for (Striped<ReadWriteLock> locks : List.of(merging, writingManifest)) {
-      Lock lock = locks.get(namespace).writeLock();
-      lock.lock();
-      lock.unlock();
+    if (manifests.isWriterOf(namespace)) {
+      writer.holdOffice();
+      writer.versions.lastSeen().ifPresent(manifest -> handOut(namespace, writer, manifest));
+    } else {
+      writer.leaveOffice();
     }
+    writer.deleteWhatIsDue();
   }
 
-  /** Namespaces take turns until none has anything to merge. */
-  void compact() {
-    for (boolean any = true; any && !closed; ) {
-      any = false;
-      for (Watched each : watched.values()) {
-        try {
-          any |= each.dueAtMillis.get() <= System.currentTimeMillis() && compact(each);
-        } catch (RuntimeException e) {
-          each.dueAtMillis.set(0);
-          LOG.debug("a compaction of answers will be tried again", e);
-        }
+  private void handOut(long namespace, ManifestWriter writer, Manifest manifest) {
+    while (true) {
+      List<Running> own = running.stream().filter(each -> each.namespace() == namespace).toList();
+      Map<String, AnswerFile> free = new LinkedHashMap<>(manifest.files());
+      own.forEach(each -> AnswerFile.keys(each.inputs()).forEach(free::remove));
+      free.keySet().removeAll(resting.asMap().keySet());
+      free.keySet().removeAll(unreadable.asMap().keySet());
+      if (own.stream().filter(each -> each.inputs().getFirst().isRun()).count()
+          >= MERGES_AT_ONCE - 1) {
+        free.values().removeIf(AnswerFile::isRun);
       }
+      List<AnswerFile> inputs = policy.choose(free.values(), System.currentTimeMillis());
+      if (inputs.isEmpty() || own.size() >= MERGES_AT_ONCE) {
+        return;
+      }
+      var order =
+          new Order(
+              namespace,
+              Change.of(inputs, List.of(), manifest.removals()),
+              writer.versions.lastWritten().toEpochMilli());
+      start(new Running(namespace, chooseWorker(), inputs), order, writer);
     }
   }
 
-  private boolean compact(Watched each) {
-    each.dueAtMillis.set(Long.MAX_VALUE);
-    long id = each.namespace.id();
-    long now = System.currentTimeMillis();
-    BitSet owned = each.namespace.shardsOf(membership.self().peer(), membership);
-    ShardAssignment assignment = each.namespace.assignment(membership).orElse(null);
-    if (assignment == null || owned.isEmpty() || retirements.isRetired(id)) {
-      return false;
-    }
-    List<Listed> files = new ArrayList<>(SegmentListing.list(store, CacheNamespace.prefix(id)));
-    if (!files.isEmpty()) {
-      each.dueAtMillis.accumulateAndGet(now + policy.patience().toMillis(), Math::min);
-    }
-    List<Listed> runs = SegmentListing.list(store, CacheNamespace.runPrefix(id));
-    if (!each.runsEntered && !runs.isEmpty()) {
-      enter(id, Listed.keys(runs));
-    }
-    each.runsEntered = true;
-    files.addAll(runs);
-    Set<Long> growing = local.spooledSeries();
-    unreadableAtMillis.values().removeIf(at -> now - at > SET_ASIDE.toMillis());
-    files.removeIf(
-        file ->
-            growing.contains(file.name().series())
-                || unreadableAtMillis.containsKey(file.file().key()));
-    List<Listed> inputs = policy.choose(files, owned, now);
-    if (inputs.isEmpty()) {
-      return false;
-    }
+  /** Any that has no merge from here. This one comes last, since every upload passes through it. */
+  private Peer chooseWorker() {
+    Peer self = node.rpc().self();
+    List<Peer> workers = new ArrayList<>(Lists.transform(membership.activeWorkers(), Member::peer));
+    Collections.shuffle(workers);
+    return workers.stream()
+        .min(
+            Comparator.<Peer>comparingLong(
+                    peer -> running.stream().filter(each -> each.worker().equals(peer)).count())
+                .thenComparing(self::equals))
+        .orElse(self);
+  }
+
+  private void start(Running merge, Order order, ManifestWriter writer) {
+    running.add(merge);
+    node.rpc()
+        .call(merge.worker(), MERGE, order)
+        .whenComplete(
+            (flawed, failure) -> {
+              if (failure == null) {
+                Arrays.stream(flawed).forEach(key -> unreadable.put(key, true));
+              } else {
+                LOG.debug("a merge of answers will be tried again", failure);
+              }
+              merge.inputs().forEach(input -> resting.put(input.key(), true));
+              writer.lookAgain();
+              running.remove(merge);
+            });
+  }
+
+  private String[] carryOut(Order order) {
+    List<AnswerFile> inputs =
+        order.inputs().added().entrySet().stream()
+            .flatMap(file -> AnswerFile.of(file.getKey(), file.getValue()).stream())
+            .toList();
+    long namespace = order.namespace();
+    AnswerLifetime lifetime = Lifetimes.fetch(node).map(all -> all.of(namespace)).orElse(null);
     // A worker whose clock is ahead of the store's must not drop answers early.
-    long storeMillis =
-        files.stream().mapToLong(file -> file.file().modified().toEpochMilli()).max().orElseThrow();
-    AnswerLifetime lifetime = Lifetimes.fetch(node).map(all -> all.of(id)).orElse(null);
-    merge(id, inputs, assignment::owner, lifetime, Math.min(now, storeMillis));
-    each.dueAtMillis.set(0);
-    each.loader.load(owned);
-    return true;
+    long now = Math.min(System.currentTimeMillis(), order.storeMillis());
+    try {
+      merge(namespace, inputs, order.inputs().since(), lifetime, now);
+      return new String[0];
+    } catch (SqlException e) {
+      String[] named =
+          AnswerFile.keys(inputs).stream()
+              .filter(key -> String.valueOf(e.getMessage()).contains(key))
+              .toArray(String[]::new);
+      if (named.length == 0 || StoreException.isUnclear(e)) {
+        throw e;
+      }
+      if (manifests.read(namespace).names(named[0])) {
+        LOG.warn("a file of answers is left as it is: {}", e.getMessage());
+      }
+      return named;
+    }
   }
 
   private void merge(
       long namespace,
-      List<Listed> inputs,
-      IntFunction<?> owners,
+      List<AnswerFile> inputs,
+      long since,
       @Nullable AnswerLifetime lifetime,
       long nowMillis) {
-    var compaction =
+    var merge =
         new RunMerge(
             store,
             namespace,
@@ -167,55 +215,11 @@ final class Compactor {
             nowMillis,
             lifetime,
             () -> closed || retirements.isRetired(namespace));
-    try {
-      write(merging, namespace, () -> compaction.run(owners, manifests::update));
-    } catch (SqlException e) {
-      for (String key : Listed.keys(inputs)) {
-        boolean named = String.valueOf(e.getMessage()).contains(key);
-        if (named && e.state() != SqlState.UNDEFINED_FILE && !StoreException.isUnclear(e)) {
-          unreadableAtMillis.put(key, nowMillis);
-          LOG.warn("a file of answers is left as it is: {}", e.getMessage());
-        }
-      }
-      throw e;
-    }
-  }
-
-  /** Enters finished segments or runs in their namespace's manifest. */
-  void enter(long namespace, List<String> files) {
-    record(new ManifestWriter.Change(namespace, files, List.of()));
-  }
-
-  void record(ManifestWriter.Change change) {
-    if (closed) {
-      // A worker that is stopping has no network any more.
-      writeManifest(change);
-    } else if (!retirements.isRetired(change.namespace())) {
-      manifests.update(change);
-    }
-  }
-
-  private void writeManifest(ManifestWriter.Change change) {
-    long id = change.namespace();
-    write(
-        writingManifest,
-        id,
-        () ->
-            Manifest.update(
-                store, id, change.added(), change.removed(), System.currentTimeMillis()));
-  }
-
-  private void write(Striped<ReadWriteLock> locks, long namespace, Runnable work) {
-    Lock lock = locks.get(namespace).readLock();
-    lock.lock();
-    try {
-      if (!retirements.isRetired(namespace)) {
-        work.run();
-      }
-    } finally {
-      lock.unlock();
-      retirements.checkLater(List.of(namespace));
-    }
+    retirements.write(
+        namespace,
+        () -> {
+          var _ = manifests.enter(namespace, merge.run(since, scratch), false);
+        });
   }
 
   /** Rewrites this worker's share of the runs, of any namespace, that have expired answers. */
@@ -225,25 +229,27 @@ final class Compactor {
         CacheNamespace.RUNS,
         key ->
             Segment.Name.parse(key).filter(name -> name.createdAtMillis() < abandoned).isPresent());
+
     var shares =
         new ShardAssignment(membership.activeWorkers().stream().map(Member::peer).toList());
-    for (Listed run : SegmentListing.list(store, CacheNamespace.RUNS)) {
+    for (AnswerFile run : AnswerFile.list(store, CacheNamespace.RUNS)) {
       try {
-        long namespace = CacheNamespace.ofFile(run.file().key());
+        long namespace = CacheNamespace.ofFile(run.key());
         AnswerLifetime lifetime = lifetimes.of(namespace);
         if (shares
                 .owner(ShardAssignment.shardOf(run.name().series()))
                 .equals(membership.self().peer())
             && lifetime.mayHaveExpired(
-                RunDirectory.read(store, run.file()).firstExpiryMillis, nowMillis)) {
-          merge(namespace, List.of(run), _ -> 0, lifetime, nowMillis);
+                RunDirectory.read(store, run.listed()).firstExpiryMillis, nowMillis)) {
+          Manifest manifest = manifests.read(namespace);
+          if (manifest.names(run.key())) {
+            merge(namespace, List.of(run), manifest.removals(), lifetime, nowMillis);
+          }
         }
       } catch (RuntimeException e) {
-        LOG.debug("expired answers stay in {} for now", run.file().key(), e);
+        LOG.debug("expired answers stay in {} for now", run.key(), e);
       }
     }
-    // Copies of files that are gone leave this node's disk.
-    watched.values().forEach(each -> each.loader.load(new BitSet()));
   }
 
   void close() {

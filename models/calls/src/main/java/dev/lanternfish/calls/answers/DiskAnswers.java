@@ -64,8 +64,18 @@ public final class DiskAnswers implements AnswerDisk {
       throw new SqlException(
           SqlState.IO_ERROR, "cannot keep answers in " + directory + ": " + e.getMessage(), e);
     }
-    runs = new RunCache(store, directory, limits.diskBytes() / 2);
-    upkeep = new Upkeep(store, node, local, runs, () -> node.loop().execute(this::announceIndex));
+    var retirements = new Retirements(store);
+    var manifests = new ManifestWriters(store, node, retirements);
+    runs = new RunCache(store, manifests, directory, limits.diskBytes() / 2);
+    upkeep =
+        new Upkeep(
+            store,
+            node,
+            local,
+            runs,
+            manifests,
+            retirements,
+            () -> node.loop().execute(this::announceIndex));
     node.membership().watch(Resource.DISK, thread);
   }
 
@@ -102,7 +112,7 @@ public final class DiskAnswers implements AnswerDisk {
     thread.execute(
         () -> {
           try {
-            upkeep.noteUse(namespace);
+            upkeep.noteAdoption(namespace);
             List<Entry> entries =
                 local.unreplaced(namespace, Entry.salvage(replica.records().read()));
             if (!entries.isEmpty()) {
@@ -243,10 +253,9 @@ public final class DiskAnswers implements AnswerDisk {
 
     NamespaceReader(CacheNamespace namespace, Consumer<Lookup> again) {
       id = namespace.id();
-      var listing = new SegmentListing(store, id);
-      loader = new SegmentLoader(store, local, runs, id, listing);
-      upkeep.compactor.watch(namespace, loader);
-      series = new SeriesReader(store, local, id, listing);
+      loader = new SegmentLoader(store, local, runs, id);
+      upkeep.watch(namespace, loader);
+      series = new SeriesReader(store, local, id, runs);
       var relay = new RelayedReads(node.rpc(), node.membership(), namespace);
       readThrough =
           new ReadThrough(
@@ -334,16 +343,10 @@ public final class DiskAnswers implements AnswerDisk {
       return found;
     }
 
-    /** A series that lacks a key may have been compacted since the runs were listed. */
     private Map<CallKey, Stored> readAsIndexed(long inSeries, Set<CallKey> keys) {
-      if (ReadThrough.isInRuns(inSeries)) {
-        return runs.of(id).read(keys, Map.of());
-      }
-      Map<CallKey, Stored> found = series.read(inSeries, keys);
-      if (found.size() < keys.size()) {
-        runs.of(id).refresh();
-      }
-      return runs.of(id).read(keys, found);
+      return ReadThrough.isInRuns(inSeries)
+          ? runs.of(id).read(keys, Map.of())
+          : series.read(inSeries, keys);
     }
 
     private void answer(List<Lookup> asked, List<Found> found) {

@@ -2,6 +2,7 @@ package dev.lanternfish.calls.answers;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.model.AnswerLifetime;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
@@ -9,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
@@ -96,6 +98,16 @@ record Entry(byte[] bytes) {
 
   static long size(List<Entry> entries) {
     return entries.stream().mapToLong(entry -> entry.bytes.length).sum();
+  }
+
+  static BitSet shardsOf(List<Entry> entries) {
+    BitSet shards = new BitSet();
+    entries.forEach(entry -> shards.set(entry.shard()));
+    return shards;
+  }
+
+  int shard() {
+    return ShardAssignment.shardOf(longAt(KEY));
   }
 
   CallKey key() {

@@ -13,7 +13,6 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -114,9 +113,11 @@ final class LocalAnswers implements AutoCloseable {
     }
   }
 
-  /** The series that this node has yet to upload all of. */
-  Set<Long> spooledSeries() {
-    return values.spools().stream().map(ValueFiles.Spool::series).collect(Collectors.toSet());
+  /** Notes that a named segment has these answers of this node's, and no others in those shards. */
+  void noteUploaded(long namespace, Segment.Name segment, List<Entry> entries, BitSet shards) {
+    int generation = index.generation();
+    add(namespace, segment, Lists.transform(entries, Fingerprint::of));
+    index.noteTaken(namespace, segment, shards, generation);
   }
 
   /** Takes series whose answers are now in runs. */

@@ -1,215 +1,152 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Sets;
 import dev.lanternfish.cluster.ShardAssignment;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.model.AnswerLifetime;
-import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.Sealed;
-import dev.lanternfish.store.StoreException;
+import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
 import java.util.Set;
-import java.util.regex.Pattern;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * The files of answers that a namespace should have. It only serves to notice one that is missing:
- * look-ups read whatever the store lists, so losing it hides no answer. Each version is a new file.
+ * The files that hold a namespace's answers. Readers open no others. See
+ * journal/answers-without-listings.md.
  *
- * @param removed hashes of the latest keys that were merged away, whose writers may be late to add
- *     them
- * @param notesExpiry whether expired files are removed from it before they are deleted. Earlier
- *     releases went by the time in a file's name
+ * @param version its number in the store, or 0 if it was made from a listing and is not written yet
+ * @param removed hashes of the keys that left it last, oldest first. A late addition of one of
+ *     these is ignored
+ * @param undeleted those among them whose files may still exist. They are not forgotten
+ * @param removals rises by one with each removal
  */
-record Manifest(List<String> files, List<Long> removed, boolean notesExpiry) {
-  private static final Logger LOG = LoggerFactory.getLogger(Manifest.class);
-  private static final Manifest EMPTY = new Manifest(List.of(), List.of(), true);
-  private static final int MOST_REMOVED = 1024;
-  private static final int MOST_ATTEMPTS = 100;
+record Manifest(
+    long version,
+    ImmutableMap<String, AnswerFile> files,
+    ImmutableSet<Long> removed,
+    ImmutableSet<Long> undeleted,
+    long removals) {
+  static final int MOST_REMOVED = 1024;
 
-  /** Its leading zero puts it before the runs in a listing. */
-  private static final Pattern KEY =
-      Pattern.compile(CacheNamespace.RUNS + "(\\p{XDigit}{16})/(0\\d{11})\\.manifest");
+  /** For a writer that cannot say when its files were created. */
+  static final long SINCE_UNKNOWN = 0;
 
-  static boolean isOurs(String key) {
-    return KEY.matcher(key).matches();
-  }
-
-  /** Files are added once they exist, and removed before they are deleted. Blocks. */
-  static void update(
-      ObjectStore store, long namespace, List<String> added, List<String> removed, long nowMillis) {
-    String prefix = CacheNamespace.runPrefix(namespace);
-    // A write may take a number that was used and deleted, so only the newest version confirms it.
-    for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
-      List<String> keys = store.list(prefix).stream().map(ObjectStore.Listed::key).toList();
-      List<String> versions = keys.stream().filter(Manifest::isOurs).toList();
-      Manifest last = versions.isEmpty() ? EMPTY : readToReplace(store, versions.getLast());
-      if (last == null) {
-        continue;
-      }
-      Manifest next = last.with(last.stillToAdd(store, namespace, added, keys), removed, nowMillis);
-      if (next.equals(last)) {
-        versions.reversed().stream().skip(1).forEach(store::delete);
-        return;
-      }
-      long number =
-          versions.isEmpty()
-              ? 0
-              : Long.parseLong(KEY.matcher(versions.getLast()).replaceFirst("$2"));
-      store.putIfAbsent(prefix + "%012d.manifest".formatted(number + 1), Sealed.write(next));
-    }
-    throw StoreException.unclear("other workers keep changing the manifest in " + prefix, null);
-  }
-
-  /** Fails if the file is damaged or, if it is the newest version, names a file that is missing. */
-  static void verify(ObjectStore store, String key, long nowMillis) {
-    Manifest manifest = read(store, key).orElse(EMPTY).with(List.of(), List.of(), nowMillis);
-    Set<String> unlisted = new LinkedHashSet<>(manifest.files());
-    manifest.files().stream()
-        .map(Manifest::folderOf)
-        .distinct()
-        .forEach(folder -> store.list(folder).forEach(file -> unlisted.remove(file.key())));
-    // A merge writes a new version before it deletes anything.
-    if (unlisted.isEmpty() || isReplaced(store, key)) {
-      return;
-    }
-    List<String> missing = unlisted.stream().filter(file -> store.stat(file).isEmpty()).toList();
-    if (!missing.isEmpty() && !isReplaced(store, key)) {
-      throw new SqlException(
-          SqlState.UNDEFINED_FILE,
-          "%s: restore what is missing, or delete \"%s\" to go on without those answers"
-              .formatted(
-                  missing.stream()
-                      .map(file -> StoreException.missing(store.uri(file)).getMessage())
-                      .collect(Collectors.joining(", ")),
-                  store.uri(key)));
-    }
-  }
-
-  private static boolean isReplaced(ObjectStore store, String key) {
-    return versions(store, folderOf(key)).stream().anyMatch(other -> other.compareTo(key) > 0);
-  }
-
-  private static String folderOf(String key) {
-    return key.substring(0, key.lastIndexOf('/') + 1);
-  }
-
-  /** An error that names the files which the namespace should have and lacks. Blocks. */
-  static Optional<SqlException> missingFiles(ObjectStore store, long namespace) {
-    try {
-      versions(store, CacheNamespace.runPrefix(namespace)).reversed().stream()
-          .limit(1)
-          .forEach(newest -> verify(store, newest, System.currentTimeMillis()));
-      return Optional.empty();
-    } catch (SqlException e) {
-      if (e.state() != SqlState.UNDEFINED_FILE) {
-        throw e;
-      }
-      return Optional.of(e);
+  /**
+   * Applying it twice does no harm.
+   *
+   * @param added the sizes of files that exist, by key
+   * @param removed keys whose answers are in the added files, or have expired
+   * @param since {@link #removals} of a version from before the added files were created
+   */
+  record Change(Map<String, Long> added, List<String> removed, long since) {
+    static Change of(Collection<AnswerFile> added, List<String> removed, long since) {
+      return new Change(
+          added.stream().collect(ImmutableMap.toImmutableMap(AnswerFile::key, AnswerFile::size)),
+          removed,
+          since);
     }
   }
 
   /**
-   * The files that the newest manifest among the keys names: none if there is no sound one. Empty
-   * if a newer version has replaced it. Blocks.
+   * The start of a new history. Its count of removals lies far from that of any other, so no change
+   * that was begun in one passes for a recent one in the other.
    */
-  static Optional<List<String>> expectedFiles(ObjectStore store, List<String> keys) {
-    List<String> versions = keys.stream().filter(Manifest::isOurs).toList();
-    try {
-      return (versions.isEmpty() ? Optional.of(EMPTY) : read(store, versions.getLast()))
-          .map(
-              manifest ->
-                  manifest.expected(System.currentTimeMillis() + RunListing.CLOCK_SKEW.toMillis()));
-    } catch (SqlException e) {
-      if (e.state() != SqlState.DATA_CORRUPTED) {
-        throw e;
-      }
-      return Optional.of(List.of());
-    }
+  static Manifest first(Collection<Long> removed, long nowMillis) {
+    return new Manifest(
+        0,
+        ImmutableMap.of(),
+        ImmutableSet.copyOf(removed),
+        ImmutableSet.copyOf(removed),
+        (nowMillis << 16) + (1L << 32));
   }
 
-  /** An empty one if the namespace has no sound one. Blocks. */
-  static Manifest newest(ObjectStore store, long namespace) {
-    String prefix = CacheNamespace.runPrefix(namespace);
-    for (int attempt = 0; attempt < MOST_ATTEMPTS; attempt++) {
-      List<String> versions = versions(store, prefix);
-      Manifest last = versions.isEmpty() ? EMPTY : readToReplace(store, versions.getLast());
-      if (last != null) {
-        return last;
-      }
-    }
-    throw StoreException.unclear("workers keep changing the manifest in " + prefix, null);
+  static long hash(String key) {
+    return ShardAssignment.hash(key);
+  }
+
+  boolean isWritten() {
+    return version > 0;
+  }
+
+  boolean names(String key) {
+    return files.containsKey(key);
   }
 
   /** It remembers only the latest. */
   boolean hasRemoved(String key) {
-    return removed.contains(ShardAssignment.hash(key));
+    return removed.contains(hash(key));
   }
 
-  /** Once removals are being forgotten, only a listing can tell that a file was merged away. */
-  private List<String> stillToAdd(
-      ObjectStore store, long namespace, List<String> added, List<String> runs) {
-    if (removed.size() < MOST_REMOVED || Set.copyOf(files).containsAll(added)) {
-      return added;
-    }
-    Set<String> listed = new LinkedHashSet<>(runs);
-    if (!added.stream().allMatch(CacheNamespace::isRun)) {
-      store.list(CacheNamespace.prefix(namespace)).forEach(file -> listed.add(file.key()));
-    }
-    return added.stream().filter(listed::contains).toList();
+  boolean knows(String key) {
+    return names(key) || hasRemoved(key);
   }
 
-  private Manifest with(List<String> added, List<String> gone, long nowMillis) {
-    Set<Long> hashes = new LinkedHashSet<>(removed);
-    gone.forEach(key -> hashes.add(ShardAssignment.hash(key)));
+  /** Whether it still has every removal that followed that count. */
+  boolean remembers(long since) {
+    return since <= removals && removals - since <= removed.size();
+  }
+
+  List<AnswerFile> runs() {
+    return files.values().stream().filter(AnswerFile::isRun).toList();
+  }
+
+  List<AnswerFile> segments() {
+    return files.values().stream().filter(file -> !file.isRun()).toList();
+  }
+
+  /** Whether the change would leave it as it is. */
+  boolean has(Change change) {
+    return change.removed().stream().allMatch(this::hasRemoved)
+        && change.added().entrySet().stream()
+            .noneMatch(file -> lacks(file.getKey(), file.getValue()));
+  }
+
+  /** A file may have been cut off when it was entered, so its size can rise. */
+  private boolean lacks(String key, long size) {
+    return files.get(key) instanceof AnswerFile named ? named.size() < size : !hasRemoved(key);
+  }
+
+  /** The caller has made sure that the added files were not removed and forgotten. */
+  Manifest with(Collection<Change> changes) {
+    Map<String, AnswerFile> named = new LinkedHashMap<>(files);
+    Set<Long> gone = new LinkedHashSet<>();
+    for (Change change : changes) {
+      change.added().entrySet().stream()
+          .filter(file -> lacks(file.getKey(), file.getValue()))
+          .flatMap(file -> AnswerFile.of(file.getKey(), file.getValue()).stream())
+          .forEach(file -> named.put(file.key(), file));
+    }
+    for (Change change : changes) {
+      change.removed().forEach(named::remove);
+      change.removed().stream().filter(key -> !hasRemoved(key)).forEach(key -> gone.add(hash(key)));
+    }
     return new Manifest(
-        Stream.concat(expected(nowMillis).stream(), added.stream())
-            .distinct()
-            .filter(key -> !hashes.contains(ShardAssignment.hash(key)))
-            .toList(),
-        hashes.stream().skip(Math.max(0, hashes.size() - MOST_REMOVED)).toList(),
-        true);
+        version,
+        ImmutableMap.copyOf(named),
+        Sets.union(removed, gone).immutableCopy(),
+        Sets.union(undeleted, gone).immutableCopy(),
+        removals + gone.size());
   }
 
-  private List<String> expected(long nowMillis) {
-    return notesExpiry
-        ? files
-        : files.stream()
-            .filter(key -> !isExpired(key, AnswerLifetime.AS_WRITTEN, nowMillis))
-            .toList();
+  /** Notes that the files with these hashes are deleted, and forgets the oldest such removals. */
+  Manifest withDeleted(Set<Long> deleted, int remembered) {
+    ImmutableSet<Long> left = Sets.difference(undeleted, deleted).immutableCopy();
+    long forgotten =
+        removed.stream()
+            .limit(Math.max(0, removed.size() - remembered))
+            .takeWhile(hash -> !left.contains(hash))
+            .count();
+    return new Manifest(
+        version,
+        files,
+        ImmutableSet.copyOf(Iterables.skip(removed, (int) forgotten)),
+        left,
+        removals);
   }
 
-  static boolean isExpired(String key, AnswerLifetime lifetime, long nowMillis) {
-    return Segment.Name.parse(key).filter(name -> name.expiry(lifetime) <= nowMillis).isPresent();
-  }
-
-  private static List<String> versions(ObjectStore store, String prefix) {
-    return store.list(prefix).stream()
-        .map(ObjectStore.Listed::key)
-        .filter(Manifest::isOurs)
-        .toList();
-  }
-
-  private static Optional<Manifest> read(ObjectStore store, String key) {
-    return store.get(key).map(bytes -> Sealed.read(bytes, Manifest.class, store.uri(key)));
-  }
-
-  /** Null if a newer version has replaced it. */
-  private static @Nullable Manifest readToReplace(ObjectStore store, String key) {
-    try {
-      return read(store, key).orElse(null);
-    } catch (SqlException e) {
-      if (e.state() != SqlState.DATA_CORRUPTED) {
-        throw e;
-      }
-      LOG.warn("passing over a manifest of answers: {}", e.getMessage());
-      return EMPTY;
-    }
+  Manifest asVersion(long number) {
+    return new Manifest(number, files, removed, undeleted, removals);
   }
 }

@@ -1,114 +1,269 @@
 package dev.lanternfish.calls.answers;
 
-import com.google.common.util.concurrent.Striped;
-import dev.lanternfish.cluster.Member;
-import dev.lanternfish.cluster.Membership;
-import dev.lanternfish.cluster.ShardAssignment;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.calls.answers.Manifest.Change;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.net.Method;
-import dev.lanternfish.net.Peer;
-import dev.lanternfish.net.Rpc;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.concurrent.locks.Lock;
-import java.util.function.Consumer;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has one worker write a namespace's {@link Manifest} for all, with a group commit. Racing writers
- * would be correct too, but their requests grow with the square of their number.
+ * Writes one namespace's manifest for all workers, with a group commit. Each round also uploads the
+ * few answers that each of them has bought meanwhile, as one segment. So the store's requests
+ * follow neither the workers nor the calls. Two writers only race. Methods block.
  */
 final class ManifestWriter {
   private static final Logger LOG = LoggerFactory.getLogger(ManifestWriter.class);
-  private static final Method<Change, Boolean> UPDATE =
-      new Method<>("answers.update-manifest", Change.class, Boolean.class, Duration.ofSeconds(20));
 
-  /** Applying it twice does no harm. */
-  record Change(long namespace, List<String> added, List<String> removed) {}
+  /** Workers send their answers on the full second, so one round waits for all of them. */
+  private static final Duration LINGER = Duration.ofMillis(60);
 
-  private record Waiting(Change change, CompletableFuture<Void> written) {}
+  private static final Duration BETWEEN_ROUNDS = Duration.ofMillis(500);
 
-  private final Rpc rpc;
-  private final Membership membership;
-  private final Consumer<Change> write;
-  private final List<Waiting> waiting = new ArrayList<>();
-  private final Striped<Lock> turns = Striped.lazyWeakLock(1 << 16);
+  /** After so long, a round first looks whether the manifest was deleted or written by another. */
+  private static final Duration STILL_NEWEST = Duration.ofMillis(2500);
 
-  ManifestWriter(Rpc rpc, Membership membership, Consumer<Change> write) {
-    this.rpc = rpc;
-    this.membership = membership;
-    this.write = write;
+  private static final Duration BETWEEN_SWEEPS = Duration.ofMinutes(10);
+
+  /** Workers may read a removed file for so long, since a request for a deleted one is slow. */
+  static final Duration GRACE = Duration.ofSeconds(30);
+
+  private static final int MOST_VERSIONS = 24;
+  private static final int VERSIONS_KEPT = 8;
+
+  /** With more answers than this on its heap, it lets their buyers upload them. */
+  private static final long MOST_POOLED_BYTES = 32 << 20;
+
+  /**
+   * A version that has a change.
+   *
+   * @param accepted false if a file that it adds does not exist
+   * @param parts the segments that have the pooled answers
+   */
+  record Receipt(long version, long removals, boolean accepted, List<Pool.Part> parts) {}
+
+  /** A change, or else answers to upload. */
+  private record Waiting(
+      @Nullable Change change, List<Entry> answers, CompletableFuture<Receipt> receipt) {}
+
+  private record Removed(List<String> keys, long version, long atNanos) {}
+
+  final ManifestVersions versions;
+
+  private final ObjectStore store;
+  private final long namespace;
+  private final Retirements retirements;
+  private final Semaphore hurried = new Semaphore(0);
+  private final Queue<Removed> toDelete = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean mayLag = new AtomicBoolean();
+  private final Object sweeping = new Object();
+
+  private List<Waiting> waiting = new ArrayList<>();
+  private long pooledBytes;
+  private boolean running;
+  private boolean wasAway;
+  private volatile long roundBeganNanos = System.nanoTime() - GRACE.toNanos();
+  private volatile long nextSweepNanos = System.nanoTime();
+  private Set<String> reportedMissing = Set.of();
+
+  ManifestWriter(ObjectStore store, long namespace, Retirements retirements) {
+    this.store = store;
+    this.namespace = namespace;
+    this.retirements = retirements;
+    versions = new ManifestVersions(store, namespace);
   }
 
-  void registerHandler() {
-    rpc.handleBlocking(
-        UPDATE,
-        (_, change) -> {
-          updateHere(change);
-          return true;
-        });
+  /** As {@link ManifestVersions#read}, with the files that an earlier writer left unnamed. */
+  Manifest read() {
+    return sweepIfDue().orElseGet(versions::read);
   }
 
-  /** Returns once the store has the change. If the namespace's writer fails, this worker writes. */
-  void update(Change change) {
-    Peer writer = writerOf(change.namespace());
-    if (!writer.equals(rpc.self())) {
+  /**
+   * @param urgent whether rows wait for it
+   */
+  CompletableFuture<Receipt> enter(Change change, boolean urgent) {
+    return enqueue(new Waiting(change, List.of(), new CompletableFuture<>()), urgent);
+  }
+
+  /** Uploads the answers with those of other workers, and enters their segments. */
+  CompletableFuture<Receipt> pool(List<Entry> answers, boolean urgent) {
+    return enqueue(new Waiting(null, answers, new CompletableFuture<>()), urgent);
+  }
+
+  private synchronized CompletableFuture<Receipt> enqueue(Waiting next, boolean urgent) {
+    long bytes = Entry.size(next.answers());
+    if (bytes > 0 && pooledBytes > MOST_POOLED_BYTES) {
+      throw new SqlException(
+          SqlState.OUT_OF_MEMORY, "this worker pools all the answers that it can");
+    }
+    pooledBytes += bytes;
+    waiting.add(next);
+    if (urgent) {
+      hurried.release();
+    }
+    if (!running) {
+      running = true;
+      Thread.startVirtualThread(this::runRounds);
+    }
+    return next.receipt();
+  }
+
+  private void runRounds() {
+    do {
+      long rest = roundBeganNanos + BETWEEN_ROUNDS.toNanos() - System.nanoTime();
+      var _ =
+          Uninterruptibles.tryAcquireUninterruptibly(
+              hurried, Duration.ofNanos(Math.max(rest, LINGER.toNanos())));
+      List<Waiting> group = takeWaiting();
       try {
-        rpc.call(writer, UPDATE, change).join();
-        return;
-      } catch (CompletionException e) {
-        LOG.debug("{} did not update a manifest of answers", writer, e);
+        retirements.write(namespace, () -> write(group));
+        retirements.requireInUse(namespace);
+      } catch (RuntimeException | Error e) {
+        group.forEach(each -> each.receipt().completeExceptionally(e));
       }
-    }
-    updateHere(change);
+      release(group);
+    } while (goesOn());
   }
 
-  private Peer writerOf(long namespace) {
-    List<Peer> workers = membership.activeWorkers().stream().map(Member::peer).toList();
-    return workers.isEmpty()
-        ? rpc.self()
-        : new ShardAssignment(workers).owner(ShardAssignment.shardOf(namespace));
+  private synchronized List<Waiting> takeWaiting() {
+    hurried.drainPermits();
+    List<Waiting> group = waiting;
+    waiting = new ArrayList<>();
+    return group;
   }
 
-  private void updateHere(Change change) {
-    var written = new CompletableFuture<Void>();
-    synchronized (waiting) {
-      waiting.add(new Waiting(change, written));
-    }
-    // On a thread of its own, or a change that is written would wait for the next group's turn.
-    Thread.startVirtualThread(() -> writeWaiting(change.namespace()));
+  private synchronized void release(List<Waiting> group) {
+    group.forEach(each -> pooledBytes -= Entry.size(each.answers()));
+  }
+
+  private synchronized boolean goesOn() {
+    running = !waiting.isEmpty();
+    return running;
+  }
+
+  private void write(List<Waiting> group) {
+    boolean follows = System.nanoTime() - roundBeganNanos < STILL_NEWEST.toNanos();
+    roundBeganNanos = System.nanoTime();
+    long since = versions.lastSeen().map(Manifest::removals).orElse(Manifest.SINCE_UNKNOWN);
+    var pool = new Pool(namespace, Lists.transform(group, Waiting::answers));
+    Change pooled = Change.of(List.of(), List.of(), since);
     try {
-      written.join();
-    } catch (CompletionException e) {
-      throw SqlException.from(e);
+      pooled = Change.of(pool.upload(store), List.of(), since);
+    } catch (RuntimeException e) {
+      // The other changes need not fail with them.
+      group.stream()
+          .filter(each -> each.change() == null)
+          .forEach(each -> each.receipt().completeExceptionally(e));
+    }
+    List<Change> changes = new ArrayList<>(List.of(pooled));
+    group.stream().map(Waiting::change).filter(Objects::nonNull).forEach(changes::add);
+
+    ManifestVersions.Committed committed =
+        follows ? versions.commitOnLastSeen(changes) : versions.commit(changes);
+    Manifest manifest = committed.manifest();
+    for (int i = 0; i < group.size(); i++) {
+      Change change = Objects.requireNonNullElse(group.get(i).change(), pooled);
+      boolean accepted = !committed.refused().contains(change);
+      if (accepted) {
+        deleteLater(change.removed(), manifest);
+      }
+      group
+          .get(i)
+          .receipt()
+          .complete(
+              new Receipt(manifest.version(), manifest.removals(), accepted, pool.partsOf(i)));
     }
   }
 
-  private void writeWaiting(long namespace) {
-    List<Waiting> group = new ArrayList<>();
-    Lock turn = turns.get(namespace);
-    turn.lock();
-    try {
-      synchronized (waiting) {
-        waiting.stream().filter(each -> each.change().namespace() == namespace).forEach(group::add);
-        waiting.removeAll(group);
+  private void deleteLater(List<String> keys, Manifest without) {
+    if (!keys.isEmpty()) {
+      toDelete.add(new Removed(keys, without.version(), System.nanoTime()));
+    }
+  }
+
+  /** This worker is the first choice as the writer. One thread calls this and the next method. */
+  void holdOffice() {
+    if (wasAway) {
+      // Another has been the writer, and may have left files unnamed or undeleted.
+      wasAway = false;
+      nextSweepNanos = System.nanoTime();
+    }
+    if (sweepIfDue().isEmpty() && mayLag.getAndSet(false)) {
+      var _ = versions.read();
+    }
+  }
+
+  void leaveOffice() {
+    wasAway = true;
+  }
+
+  /** A worker that could not reach this one may have written a version. */
+  void lookAgain() {
+    mayLag.set(true);
+  }
+
+  /** Returns the manifest if this call has swept. */
+  private Optional<Manifest> sweepIfDue() {
+    if (System.nanoTime() - nextSweepNanos < 0 || retirements.isRetired(namespace)) {
+      return Optional.empty();
+    }
+    synchronized (sweeping) {
+      if (System.nanoTime() - nextSweepNanos < 0) {
+        return Optional.empty();
       }
-      if (!group.isEmpty()) {
-        write.accept(
-            new Change(
-                namespace,
-                group.stream().flatMap(each -> each.change().added().stream()).toList(),
-                group.stream().flatMap(each -> each.change().removed().stream()).toList()));
-      }
-      group.forEach(each -> each.written().complete(null));
-    } catch (RuntimeException | Error e) {
-      group.forEach(each -> each.written().completeExceptionally(e));
-    } finally {
-      turn.unlock();
+      var swept = new AtomicReference<@Nullable Manifest>();
+      retirements.write(namespace, () -> swept.set(sweep()));
+      nextSweepNanos = System.nanoTime() + BETWEEN_SWEEPS.toNanos();
+      return Optional.ofNullable(swept.get());
+    }
+  }
+
+  private Manifest sweep() {
+    ManifestVersions.Sweep sweep = versions.sweep();
+    deleteLater(sweep.leftOver(), sweep.manifest());
+    Set<String> missing =
+        sweep.missing().stream().filter(key -> store.stat(key).isEmpty()).collect(toSet());
+    for (String key : Sets.difference(missing, reportedMissing)) {
+      LOG.warn("answers are missing: {}", StoreException.missing(store.uri(key)).getMessage());
+    }
+    reportedMissing = missing;
+    return sweep.manifest();
+  }
+
+  /** Deletes the files whose grace has passed, and the old versions. One thread calls it. */
+  void deleteWhatIsDue() {
+    long now = System.nanoTime();
+    List<Removed> due =
+        toDelete.stream().takeWhile(each -> now - each.atNanos() > GRACE.toNanos()).toList();
+    if (!due.isEmpty()) {
+      versions.delete(
+          due.stream().flatMap(each -> each.keys().stream()).distinct().toList(),
+          due.stream().mapToLong(Removed::version).max().orElseThrow());
+      due.forEach(_ -> toDelete.remove());
+    }
+    if (now - roundBeganNanos > GRACE.toNanos()) {
+      versions.keepNewest(1);
+    } else if (versions.count() > MOST_VERSIONS) {
+      versions.keepNewest(VERSIONS_KEPT);
     }
   }
 }

@@ -11,4 +11,8 @@ record Place(
   static Place inStore(long storedAtMillis, long series, long expiresAtMillis) {
     return new Place(storedAtMillis, 0, 0, 0, series, expiresAtMillis);
   }
+
+  Place inSeries(long other) {
+    return new Place(storedAtMillis, file, offset, length, other, expiresAtMillis);
+  }
 }

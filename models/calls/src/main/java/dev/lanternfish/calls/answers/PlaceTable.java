@@ -93,6 +93,10 @@ final class PlaceTable implements AutoCloseable {
     return LongStream.range(0, slots).filter(this::isUsed).mapToObj(this::placeIn);
   }
 
+  long size() {
+    return size;
+  }
+
   boolean isEmpty() {
     return size == 0;
   }

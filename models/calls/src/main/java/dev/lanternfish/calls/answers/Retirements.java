@@ -1,6 +1,11 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -18,6 +23,8 @@ final class Retirements {
   private final ObjectStore store;
   private final Set<Long> retired = ConcurrentHashMap.newKeySet();
   private final Set<Long> unchecked = ConcurrentHashMap.newKeySet();
+
+  private final Multiset<Long> openWrites = HashMultiset.create();
 
   Retirements(ObjectStore store) {
     this.store = store;
@@ -45,6 +52,46 @@ final class Retirements {
 
   void retire(long namespace) {
     retired.add(namespace);
+  }
+
+  void requireInUse(long namespace) {
+    if (isRetired(namespace)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "these answers were erased");
+    }
+  }
+
+  /** Runs work that writes to the store, unless the namespace is known to be retired. */
+  void write(long namespace, Runnable work) {
+    synchronized (openWrites) {
+      if (isRetired(namespace)) {
+        return;
+      }
+      openWrites.add(namespace);
+    }
+    try {
+      work.run();
+    } finally {
+      unchecked.add(namespace);
+      synchronized (openWrites) {
+        openWrites.remove(namespace);
+        openWrites.notifyAll();
+      }
+    }
+  }
+
+  /** Takes a namespace that was retired. Once this returns, nothing more is written for it. */
+  void awaitWrites(long namespace) {
+    synchronized (openWrites) {
+      while (openWrites.contains(namespace)) {
+        try {
+          openWrites.wait();
+        } catch (InterruptedException e) {
+          Thread.currentThread().interrupt();
+          throw StoreException.unclear("an erasure of answers was interrupted", e);
+        }
+      }
+    }
   }
 
   /** This node may have missed the retirement of these. */

@@ -21,23 +21,20 @@ final class RunCache implements AutoCloseable {
   final Path folder;
   final Semaphore reads = new Semaphore(READS_AT_ONCE, true);
   private final ObjectStore store;
+  private final Manifests manifests;
   private final Map<Long, Runs> namespaces = new ConcurrentHashMap<>();
   private final AtomicLong room;
   private volatile long failedAtNanos = System.nanoTime() - LATELY.toNanos();
 
-  RunCache(ObjectStore store, Path folder, long mostBytes) {
+  RunCache(ObjectStore store, Manifests manifests, Path folder, long mostBytes) {
+    this.manifests = manifests;
     this.store = store;
     this.folder = folder;
     room = new AtomicLong(mostBytes);
   }
 
   Runs of(long namespace) {
-    return namespaces.computeIfAbsent(namespace, _ -> new Runs(store, namespace, this));
-  }
-
-  /** Blocks. */
-  void lookForMissingFiles() {
-    namespaces.values().forEach(Runs::lookForMissingFiles);
+    return namespaces.computeIfAbsent(namespace, _ -> new Runs(store, namespace, this, manifests));
   }
 
   /** For more pages. Index blocks are always kept. */

@@ -1,44 +1,41 @@
 package dev.lanternfish.calls.answers;
 
 import com.google.common.collect.Iterators;
-import com.google.common.collect.Lists;
 import com.google.common.collect.PeekingIterator;
-import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.ObjectStore;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Merges segments or runs into one new run for each owner of their shards, and deletes them.
+ * Merges segments or runs into one new run for each of some ranges of shards.
  *
- * <p>It takes no lock. A file is deleted only by one who has put all its answers, or newer ones, in
- * files with new names. So a kill or a race can leave an answer in two runs, but never in none.
+ * <p>It takes no lock. Its inputs leave the manifest only in the version that names its outputs. So
+ * a kill or a race can leave an answer in two runs, but never in none.
  */
 final class RunMerge {
-  private static final int READ_BYTES = 4 << 20;
-  private static final int FILES_AT_ONCE = 8;
+  private static final int READ_BYTES = 16 << 20;
+
+  /** Few, since a segment is sorted on the heap. */
+  private static final int FILES_AT_ONCE = 3;
 
   private final ObjectStore store;
   private final long namespace;
-  private final List<Listed> inputs;
+  private final List<AnswerFile> inputs;
   private final long nowMillis;
   private final @Nullable AnswerLifetime lifetime;
   private final BooleanSupplier stopped;
   private final List<SortedAnswers> sources = new CopyOnWriteArrayList<>();
-  private final List<String> outputs = new ArrayList<>();
+  private final List<AnswerFile> outputs = new ArrayList<>();
 
   /**
    * @param lifetime null if it is unknown, and then no answer is dropped for its age
@@ -46,7 +43,7 @@ final class RunMerge {
   RunMerge(
       ObjectStore store,
       long namespace,
-      List<Listed> inputs,
+      List<AnswerFile> inputs,
       long nowMillis,
       @Nullable AnswerLifetime lifetime,
       BooleanSupplier stopped) {
@@ -58,53 +55,42 @@ final class RunMerge {
     this.stopped = stopped;
   }
 
-  /**
-   * To be run in order, and no further once one has failed. Each blocks.
-   *
-   * @param owners tells which shards belong in one run
-   */
-  List<Runnable> steps(IntFunction<?> owners) {
-    return steps(owners, this::updateManifest);
-  }
-
-  private List<Runnable> steps(IntFunction<?> owners, Consumer<ManifestWriter.Change> manifest) {
-    Map<Object, BitSet> byOwner = new LinkedHashMap<>();
-    BitSet shards = new BitSet();
-    inputs.forEach(input -> shards.or(input.name().possibleShards()));
-    shards.stream()
-        .forEach(
-            shard -> byOwner.computeIfAbsent(owners.apply(shard), _ -> new BitSet()).set(shard));
+  /** To be run in order, and no further once one has failed. Each blocks. */
+  List<Runnable> steps(List<BitSet> ranges, Shelf shelf) {
     List<Runnable> steps = new ArrayList<>();
-    steps.add(this::open);
-    byOwner.values().forEach(owned -> steps.add(() -> write(owned)));
-    steps.add(
-        () -> manifest.accept(new ManifestWriter.Change(namespace, outputs, Listed.keys(inputs))));
-    for (List<String> some : Lists.partition(Listed.keys(inputs), FILES_AT_ONCE)) {
-      steps.add(() -> Concurrently.forEach(some, FILES_AT_ONCE, store::delete));
-    }
+    steps.add(() -> open(shelf));
+    ranges.forEach(shards -> steps.add(() -> write(shards)));
     return steps;
   }
 
-  void run(IntFunction<?> owners) {
-    run(owners, this::updateManifest);
-  }
-
-  void run(IntFunction<?> owners, Consumer<ManifestWriter.Change> manifest) {
-    for (Runnable step : steps(owners, manifest)) {
-      checkNotStopped();
-      step.run();
+  /**
+   * Writes the runs, and returns {@link #change}. Blocks.
+   *
+   * @param scratch a folder for the inputs that do not fit on the heap, or null to keep all there
+   */
+  Manifest.Change run(long since, @Nullable Path scratch) {
+    try (var shelf = new Shelf(scratch)) {
+      for (Runnable step : steps(CompactionPolicy.outputs(inputs), shelf)) {
+        checkNotStopped();
+        step.run();
+      }
     }
+    return change(since);
   }
 
-  private void updateManifest(ManifestWriter.Change change) {
-    Manifest.update(store, namespace, change.added(), change.removed(), nowMillis);
+  /** What the manifest must take up, once every step has run. */
+  Manifest.Change change(long since) {
+    return Manifest.Change.of(outputs, AnswerFile.keys(inputs), since);
   }
 
-  private void open() {
+  private void open(Shelf shelf) {
+    int pieceBytes = READ_BYTES / Math.max(4, inputs.size());
     Concurrently.forEach(
         inputs,
         FILES_AT_ONCE,
-        input -> sources.add(new SortedAnswers(store, input.file(), READ_BYTES / inputs.size())));
+        input ->
+            sources.add(
+                input.read(store, file -> new SortedAnswers(store, file, pieceBytes, shelf))));
   }
 
   private void write(BitSet shards) {
@@ -112,16 +98,16 @@ final class RunMerge {
     if (!entries.hasNext()) {
       return;
     }
-    String key = CacheNamespace.runPrefix(namespace) + name(shards);
+    Segment.Name name = name(shards);
+    String key = CacheNamespace.runPrefix(namespace) + name;
     try (ObjectStore.Upload upload = store.create(key)) {
       var writer = new RunWriter(upload);
       while (entries.hasNext()) {
         writer.add(entries.next());
         checkNotStopped();
       }
-      writer.finish();
+      outputs.add(new AnswerFile(key, name, writer.finish()));
     }
-    outputs.add(key);
   }
 
   /** Each key's newest answer, unless that has expired. */
@@ -153,7 +139,7 @@ final class RunMerge {
     AnswerLifetime known = Objects.requireNonNullElse(lifetime, AnswerLifetime.AS_WRITTEN);
     long expiresAt =
         inputs.stream()
-            .map(Listed::name)
+            .map(AnswerFile::name)
             .mapToLong(name -> known.longestExpiry(name.createdAtMillis(), name.expiresAtMillis()))
             .max()
             .orElseThrow();

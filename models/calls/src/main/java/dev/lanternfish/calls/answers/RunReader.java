@@ -3,9 +3,10 @@ package dev.lanternfish.calls.answers;
 import com.google.common.util.concurrent.Striped;
 import dev.lanternfish.calls.answers.RunDirectory.IndexBlock;
 import dev.lanternfish.calls.answers.RunDirectory.Page;
-import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.StoreException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -22,6 +23,7 @@ import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -35,9 +37,16 @@ final class RunReader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RunReader.class);
 
   /** Few, so that look-ups get most of the store's connections. */
-  private static final int WARMING_READS = 8;
+  static final int WARMING_READS = 8;
 
-  final Listed listed;
+  final AnswerFile file;
+
+  /**
+   * Its answers that are newer than this are in the node's index of segments too, as far as their
+   * shards are loaded. So a look-up that has one from that time or later need not search it.
+   */
+  volatile long indexedAfterMillis;
+
   private final ObjectStore store;
   private final RunCache cache;
   private final Runnable onFetch;
@@ -48,16 +57,22 @@ final class RunReader implements AutoCloseable {
   private volatile boolean closed;
   private volatile long fetchedAtNanos = System.nanoTime();
 
-  RunReader(ObjectStore store, Listed listed, RunCache cache, Runnable onFetch) {
+  RunReader(
+      ObjectStore store,
+      AnswerFile file,
+      RunCache cache,
+      Runnable onFetch,
+      long indexedAfterMillis) {
     this.store = store;
-    this.listed = listed;
+    this.file = file;
+    this.indexedAfterMillis = indexedAfterMillis;
     this.cache = cache;
     this.onFetch = onFetch;
   }
 
   /** As {@link RunCopy#find}, but it may pass over an answer that is no newer than the time. */
   @Nullable Entry find(CallKey key, long afterMillis) {
-    if (!listed.name().shards().get(key.shard())) {
+    if (indexedAfterMillis <= afterMillis) {
       return null;
     }
     if (copy instanceof RunCopy open) {
@@ -106,22 +121,22 @@ final class RunReader implements AutoCloseable {
   }
 
   /** Brings the shards' index to this node's disk, so that a miss reads nothing. Blocks. */
-  void warm(BitSet shards) {
-    if (listed.name().shards().intersects(shards)) {
+  void warm(BitSet shards, Semaphore slots) {
+    if (file.name().shards().intersects(shards)) {
       RunCopy open = open();
-      fetchBlocks(open, open.directory.pagesOf(shards).stream(), new Semaphore(WARMING_READS));
+      fetchBlocks(open, open.directory.pagesOf(shards).stream(), slots);
     }
   }
 
   private RunCopy open() {
-    if (RunListing.isMissing(listed)) {
-      throw new MissingRun(store.uri(listed.file().key()));
-    }
     opening.lock();
     try {
       RunCopy open = copy;
       if (open == null) {
-        open = new RunCopy(RunDirectory.read(store, listed.file()), cache.folder);
+        open =
+            new RunCopy(
+                unlessMissing(() -> file.read(store, whole -> RunDirectory.read(store, whole))),
+                cache.folder);
         copy = open;
         if (closed) {
           open.close();
@@ -187,15 +202,28 @@ final class RunReader implements AutoCloseable {
   }
 
   private byte[] fetch(long offset, int length) {
-    byte[] bytes = Records.fetch(store, listed.file(), offset, length);
+    byte[] bytes = unlessMissing(() -> Records.fetch(store, file.listed(), offset, length));
     onFetch.run();
     return bytes;
   }
 
+  private <T> T unlessMissing(Supplier<T> read) {
+    try {
+      return read.get();
+    } catch (StoreException e) {
+      throw e.state() == SqlState.UNDEFINED_FILE ? new MissingRun(store.uri(file.key())) : e;
+    }
+  }
+
+  /** No answer of it that the index may lack is newer than this. */
+  long newestUnindexedMillis() {
+    return Math.min(
+        indexedAfterMillis, copy().map(open -> open.directory.newestMillis).orElse(Long.MAX_VALUE));
+  }
+
   private void warnOfDamage() {
     if (!warned.getAndSet(true)) {
-      LOG.warn(
-          "{} is damaged: the answers that are not will be used", store.uri(listed.file().key()));
+      LOG.warn("{} is damaged: the answers that are not will be used", store.uri(file.key()));
     }
   }
 

@@ -50,12 +50,13 @@ final class RunWriter {
     firstExpiryMillis = Math.min(firstExpiryMillis, entry.expiresAtMillis());
   }
 
-  /** Makes the file visible. It must have an answer. */
-  void finish() {
+  /** Makes the file visible, and returns its size. It must have an answer. */
+  long finish() {
     writePage();
     writeIndexBlock();
     write(new RunDirectory(pages, blocks, newestMillis, firstExpiryMillis).encode());
     upload.finish();
+    return offset;
   }
 
   private void writePage() {

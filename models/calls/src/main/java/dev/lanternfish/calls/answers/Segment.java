@@ -6,6 +6,7 @@ import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.model.AnswerLifetime;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
@@ -19,11 +20,18 @@ import java.util.stream.Stream;
  * magic number come {@link Records}: a directory, each shard's fingerprints, and the answers. The
  * directory has each shard's offset and the end's, first for answers and then for fingerprints.
  *
- * <p>Version 1 has only the bare offsets of the answers, and the answers.
+ * <p>Version 3 has several buyers' answers, and keeps each one's shards together. A second record
+ * of its directory gives the shards' order. Version 1 has only the bare offsets of the answers, and
+ * the answers.
  */
 final class Segment {
   static final int VERSION_1 = 0x4C464101;
   static final int VERSION_2 = 0x4C464102;
+
+  /** No flipped bit turns it into another version, which would be read in the wrong order. */
+  static final int VERSION_3 = 0x4C4641FC;
+
+  static final int ORDER_BYTES = Records.HEADER_BYTES + ShardAssignment.SHARDS * Short.BYTES;
   static final int OFFSETS = ShardAssignment.SHARDS + 1;
   static final int HEAD_BYTES = Integer.BYTES + Records.HEADER_BYTES + 2 * OFFSETS * Integer.BYTES;
 
@@ -31,8 +39,8 @@ final class Segment {
    * A name says when the last answer in the file expires and which shards it has, so that a listing
    * is enough to pass over most files.
    *
-   * @param series shared by the small segments that one writer adds in a row and by what it merges
-   *     them into. An index points to the series, so a merge changes no index
+   * @param series by which an index points to the file. Before store format 5, the segments that
+   *     one writer added in a row shared theirs
    * @param shards a bit for each shard, and one after those. Version 1 lacks that, and folds them
    *     in half. A further bit marks a file that replaces answers, and the last says that the
    *     writer set that wherever it was due, which those before store format 4 did not
@@ -46,8 +54,7 @@ final class Segment {
         Pattern.compile(".*/(\\d{1,18})-(\\d{1,18})-(\\d{1,18})-([\\w-]*)");
 
     static Name of(long createdAtMillis, long series, List<Entry> entries) {
-      BitSet shards = new BitSet();
-      entries.forEach(entry -> shards.set(entry.key().shard()));
+      BitSet shards = Entry.shardsOf(entries);
       shards.set(ShardAssignment.SHARDS);
       shards.set(MARKS_ALL);
       shards.set(REPLACES, entries.stream().anyMatch(Entry::replaces));
@@ -118,29 +125,49 @@ final class Segment {
   }
 
   static byte[] encode(List<Entry> entries) {
+    return encodeGroups(List.of(entries));
+  }
+
+  static byte[] encodeGroups(List<List<Entry>> byBuyer) {
+    boolean ordered = byBuyer.size() > 1;
+    int headBytes = HEAD_BYTES + (ordered ? ORDER_BYTES : 0);
+    Stream<BitSet> groups = ordered ? byBuyer.stream().map(Entry::shardsOf) : Stream.of();
+    int[] order =
+        Stream.concat(groups, Stream.of(allShards()))
+            .flatMapToInt(BitSet::stream)
+            .distinct()
+            .toArray();
+    List<Entry> entries = byBuyer.stream().flatMap(List::stream).toList();
     List<List<Entry>> shards =
         Stream.<List<Entry>>generate(ArrayList::new).limit(ShardAssignment.SHARDS).toList();
-    entries.forEach(entry -> shards.get(entry.key().shard()).add(entry));
+    entries.forEach(entry -> shards.get(entry.shard()).add(entry));
     long indexBytes =
         shards.stream().filter(shard -> !shard.isEmpty()).count() * Records.HEADER_BYTES
             + (long) entries.size() * Fingerprint.BYTES;
     ByteBuffer out =
-        ByteBuffer.allocate(Math.toIntExact(HEAD_BYTES + indexBytes + Entry.size(entries)));
+        ByteBuffer.allocate(Math.toIntExact(headBytes + indexBytes + Entry.size(entries)));
     int[] offsets = new int[2 * OFFSETS];
-    out.position(HEAD_BYTES);
-    for (int shard = 0; shard < ShardAssignment.SHARDS; shard++) {
-      offsets[OFFSETS + shard] = out.position();
-      writeFingerprints(shards.get(shard), out);
+
+    out.position(headBytes);
+    for (int slot = 0; slot < order.length; slot++) {
+      offsets[OFFSETS + slot] = out.position();
+      writeFingerprints(shards.get(order[slot]), out);
     }
-    offsets[OFFSETS + ShardAssignment.SHARDS] = out.position();
-    for (int shard = 0; shard < ShardAssignment.SHARDS; shard++) {
-      offsets[shard] = out.position();
-      shards.get(shard).forEach(entry -> out.put(entry.bytes()));
+    offsets[OFFSETS + order.length] = out.position();
+    for (int slot = 0; slot < order.length; slot++) {
+      offsets[slot] = out.position();
+      shards.get(order[slot]).forEach(entry -> out.put(entry.bytes()));
     }
-    offsets[ShardAssignment.SHARDS] = out.position();
-    out.putInt(0, VERSION_2).position(Integer.BYTES + Records.HEADER_BYTES);
+    offsets[order.length] = out.position();
+
+    out.putInt(0, ordered ? VERSION_3 : VERSION_2).position(Integer.BYTES + Records.HEADER_BYTES);
     out.asIntBuffer().put(offsets);
     Records.seal(out.position(HEAD_BYTES), Integer.BYTES, Records.Kind.DIRECTORY);
+    if (ordered) {
+      out.position(HEAD_BYTES + Records.HEADER_BYTES);
+      Arrays.stream(order).forEach(shard -> out.putShort((short) shard));
+      Records.seal(out, HEAD_BYTES, Records.Kind.DIRECTORY);
+    }
     return out.array();
   }
 

@@ -3,7 +3,6 @@ package dev.lanternfish.calls.answers;
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.util.concurrent.Uninterruptibles;
-import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
@@ -19,6 +18,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -26,18 +27,25 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Brings one namespace's fingerprints from the store into this node's index, reading nothing twice.
- * That is for segments alone. Runs are just listed, and their own indexes are fetched afterwards.
+ * That is for segments alone. Runs are just noted, and their own indexes are fetched afterwards.
  */
 final class SegmentLoader implements NamespaceGate.Loader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentLoader.class);
   private static final int READS_AT_ONCE = 16;
   private static final int CONTROL_READS = 3;
 
-  /** A segment can be merged away between the listing and the read, so a pass may well fail. */
+  /**
+   * A segment can be merged away between the manifest's read and its own, so a pass may well fail.
+   */
   private static final int QUICK_PASSES = 3;
 
   private static final int MOST_PASSES = 120;
   private static final Duration REST = Duration.ofSeconds(2);
+
+  /** The index keeps merged answers so long, since their runs need not be read meanwhile. */
+  private static final Duration REMEMBERED = Duration.ofMinutes(10);
+
+  private static final long MOST_REMEMBERED = 1 << 20;
 
   /** Each fingerprint's bits and time, packed, since many reads wait at once. */
   private record Read(Segment.Name segment, ImmutableLongArray pairs) {}
@@ -47,7 +55,6 @@ final class SegmentLoader implements NamespaceGate.Loader {
   private final AnswerIndex index;
   private final RunCache runs;
   private final long namespace;
-  private final SegmentListing listing;
   private final AtomicInteger segmentsLeft = new AtomicInteger();
 
   /** The segments with replacements whose last read failed. */
@@ -56,21 +63,20 @@ final class SegmentLoader implements NamespaceGate.Loader {
   /** The segments that the store has given in this pass, with damage. */
   private final Set<Segment.Name> damaged = ConcurrentHashMap.newKeySet();
 
+  /** The named segments that the store has lacked in this pass. */
+  private final Set<AnswerFile> absent = ConcurrentHashMap.newKeySet();
+
+  private final Set<String> reported = ConcurrentHashMap.newKeySet();
+
   private volatile String lastFailure = "";
   private volatile boolean closed;
 
-  SegmentLoader(
-      ObjectStore store,
-      LocalAnswers local,
-      RunCache runs,
-      long namespace,
-      SegmentListing listing) {
+  SegmentLoader(ObjectStore store, LocalAnswers local, RunCache runs, long namespace) {
     this.runs = runs;
     this.store = store;
     this.local = local;
     this.index = local.index;
     this.namespace = namespace;
-    this.listing = listing;
   }
 
   /** It goes on trying for minutes, and then fails. The next load tries what is still unread. */
@@ -91,6 +97,25 @@ final class SegmentLoader implements NamespaceGate.Loader {
         .filter(each -> each.getKey().mayReplace(shard, stored))
         .map(Map.Entry::getValue)
         .findAny();
+  }
+
+  /** Keeps up with the merges, as the owner of these shards. Blocks. */
+  void follow(BitSet owned) {
+    Runs files = runs.of(namespace);
+    files.follow(owned);
+    Set<Segment.Name> taken = index.taken(namespace);
+    Set<Long> moved = movedSeries(taken, files.manifest());
+    long longAgo = System.currentTimeMillis() - REMEMBERED.toMillis();
+    if (!moved.isEmpty()
+        && (index.size(namespace) > MOST_REMEMBERED
+            || taken.stream()
+                .anyMatch(
+                    name -> moved.contains(name.series()) && name.createdAtMillis() < longAgo))) {
+      files.warm(owned);
+      synchronized (files.loading) {
+        var _ = refresh();
+      }
+    }
   }
 
   void close() {
@@ -126,20 +151,22 @@ final class SegmentLoader implements NamespaceGate.Loader {
   private boolean loadListed(BitSet shards, Runnable ifSomeAreUnreadable) {
     int generation = index.generation();
     try {
-      List<Listed> listed = refresh();
-      List<Listed> unread = listed.stream().filter(each -> isUnread(each, shards)).toList();
+      List<AnswerFile> listed = refresh();
+      List<AnswerFile> unread = listed.stream().filter(each -> isUnread(each, shards)).toList();
       segmentsLeft.set(unread.size());
       damaged.clear();
-      unreadReplacements.keySet().retainAll(Lists.transform(unread, Listed::name));
+      absent.clear();
+      unreadReplacements.keySet().retainAll(Lists.transform(unread, AnswerFile::name));
       unread.stream()
           .gather(Gatherers.mapConcurrent(READS_AT_ONCE, each -> read(each, shards)))
           .flatMap(Optional::stream)
           .forEach(read -> add(read, shards, generation));
+      boolean lacksReplacements = !absent.isEmpty() && passOverMissing();
       if (segmentsLeft.get() == 0) {
         return true;
       }
-      if (unread.stream().anyMatch(RunListing::isMissing)
-          || damaged.containsAll(Lists.transform(unread, Listed::name))
+      if (lacksReplacements
+          || damaged.containsAll(Lists.transform(unread, AnswerFile::name))
           || givesAny(listed.stream().filter(each -> !isUnread(each, shards)))) {
         ifSomeAreUnreadable.run();
       }
@@ -150,32 +177,52 @@ final class SegmentLoader implements NamespaceGate.Loader {
     }
   }
 
-  private boolean isUnread(Listed segment, BitSet shards) {
+  /**
+   * Goes on without the missing segments of new answers, which are bought again. Says whether one
+   * of replacements is missing too. Only a file that the newest manifest still names is missing.
+   */
+  private boolean passOverMissing() {
+    Manifest manifest = runs.of(namespace).refresh();
+    boolean erased = Retirements.isMarked(store, namespace);
+    boolean lacksReplacements = false;
+    for (AnswerFile segment : absent) {
+      if (erased || (manifest.names(segment.key()) && !segment.name().replaces())) {
+        segmentsLeft.decrementAndGet();
+      } else {
+        lacksReplacements |= manifest.names(segment.key());
+      }
+      if (!erased && manifest.names(segment.key()) && reported.add(segment.key())) {
+        LOG.warn(
+            "answers are missing: {}",
+            StoreException.missing(store.uri(segment.key())).getMessage());
+      }
+    }
+    return lacksReplacements;
+  }
+
+  private boolean isUnread(AnswerFile segment, BitSet shards) {
     return segment.name().mayHoldAny(shards)
         && !missing(shards, index.taken(namespace, segment.name())).isEmpty();
   }
 
   /** A store that lists its files and gives none of them is down, and they are not damaged. */
-  private boolean givesAny(Stream<Listed> segments) {
+  private boolean givesAny(Stream<AnswerFile> segments) {
     return segments.limit(CONTROL_READS).anyMatch(each -> read(each, new BitSet()).isPresent());
   }
 
-  private Optional<Read> read(Listed segment, BitSet shards) {
+  private Optional<Read> read(AnswerFile segment, BitSet shards) {
     if (closed) {
       return Optional.empty();
     }
     try {
-      if (RunListing.isMissing(segment)) {
-        throw StoreException.missing(store.uri(segment.file().key()));
-      }
       var pairs = ImmutableLongArray.builder();
+      BitSet wanted = missing(shards, index.taken(namespace, segment.name()));
+      Consumer<List<Fingerprint>> pack =
+          some -> some.forEach(each -> pairs.add(each.bits()).add(each.storedAtMillis()));
       boolean whole =
-          new SegmentReader(store, segment.file())
-              .fingerprints(
-                  missing(shards, index.taken(namespace, segment.name())),
-                  some -> some.forEach(each -> pairs.add(each.bits()).add(each.storedAtMillis())));
+          segment.read(store, file -> new SegmentReader(store, file).fingerprints(wanted, pack));
       if (!whole && segment.name().replaces()) {
-        throw StoreException.damaged(store.uri(segment.file().key()), null);
+        throw StoreException.damaged(store.uri(segment.key()), null);
       }
       unreadReplacements.remove(segment.name());
       return Optional.of(new Read(segment.name(), pairs.build().trimmed()));
@@ -183,6 +230,8 @@ final class SegmentLoader implements NamespaceGate.Loader {
       lastFailure = String.valueOf(e.getMessage());
       if (SqlException.from(e).state() == SqlState.DATA_CORRUPTED) {
         damaged.add(segment.name());
+      } else if (SqlException.from(e).state() == SqlState.UNDEFINED_FILE && !shards.isEmpty()) {
+        absent.add(segment);
       }
       if (segment.name().replaces()) {
         unreadReplacements.put(segment.name(), doubt(segment, SqlException.from(e)));
@@ -191,14 +240,14 @@ final class SegmentLoader implements NamespaceGate.Loader {
     }
   }
 
-  private SqlException doubt(Listed segment, SqlException cause) {
+  private SqlException doubt(AnswerFile segment, SqlException cause) {
     return new SqlException(
         cause.state(),
         ("a stored answer may have been replaced by one in \"%s\", which cannot be read: %s;"
                 + " restore the file, ask afresh with model_cache = 'off', or use the older answers"
-                + " by deleting the file and the manifest in \"%s\"")
+                + " by deleting the file and every .manifest in \"%s\"")
             .formatted(
-                store.uri(segment.file().key()),
+                store.uri(segment.key()),
                 cause.getMessage(),
                 store.uri(CacheNamespace.runPrefix(namespace))));
   }
@@ -214,33 +263,27 @@ final class SegmentLoader implements NamespaceGate.Loader {
   }
 
   /**
-   * Lists the segments and then the runs, which is the way that answers move. The index forgets the
-   * series that have moved. A missing segment of replacements is listed too, as one that cannot be
-   * read.
+   * The segments of the newest manifest. Once its runs are in use, the index forgets the series
+   * that have moved into them. A missing segment is still named, and so is not taken for one of
+   * those.
    */
-  private List<Listed> refresh() {
-    Set<Long> moved = new HashSet<>();
-    index.taken(namespace).forEach(segment -> moved.add(segment.series()));
-    int known = moved.size();
-    moved.removeAll(local.spooledSeries());
-    List<Listed> listed = listing.refresh();
-    listed.forEach(each -> moved.remove(each.name().series()));
-    if (2 * moved.size() < known) {
-      // Forgetting rewrites the whole table.
-      moved.clear();
-    } else if (!moved.isEmpty()) {
-      // One listing can miss a series whose parts are being joined.
-      listed = listing.refresh();
-      listed.forEach(each -> moved.remove(each.name().series()));
-    }
-    List<String> replacements = runs.of(namespace).refresh();
-    List<Listed> missing = RunListing.missingSegments(store, namespace, replacements, listed);
-    // In loaded shards, only the index keeps the answers that these replaced from being used.
-    missing.forEach(each -> moved.remove(each.name().series()));
+  private List<AnswerFile> refresh() {
+    Set<Segment.Name> taken = index.taken(namespace);
+    Manifest manifest = runs.of(namespace).refresh();
+    Set<Long> moved = movedSeries(taken, manifest);
     if (!moved.isEmpty()) {
       local.forgetSeries(namespace, moved);
     }
-    return Stream.concat(listed.stream(), missing.stream()).toList();
+    return manifest.segments();
+  }
+
+  /** None while they are the fewer, since forgetting rewrites the whole table. */
+  private static Set<Long> movedSeries(Set<Segment.Name> taken, Manifest manifest) {
+    Set<Long> moved =
+        taken.stream().map(Segment.Name::series).collect(Collectors.toCollection(HashSet::new));
+    int known = moved.size();
+    manifest.segments().forEach(segment -> moved.remove(segment.name().series()));
+    return 2 * moved.size() < known ? Set.of() : moved;
   }
 
   static BitSet missing(BitSet wanted, BitSet had) {

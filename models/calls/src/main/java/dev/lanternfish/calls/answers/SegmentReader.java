@@ -11,7 +11,6 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,17 +40,24 @@ final class SegmentReader {
 
   private final int[] fingerprintOffsets;
 
+  /** The shard that each of those offsets belongs to. */
+  private final int[] order;
+
   SegmentReader(ObjectStore store, ObjectStore.Listed file) {
     this.store = store;
     this.file = file;
-    head =
-        fetch(new Range(0, file.size() <= BRIDGED_BYTES ? (int) file.size() : Segment.HEAD_BYTES));
+    int headBytes = Segment.HEAD_BYTES + Segment.ORDER_BYTES;
+    head = fetch(new Range(0, file.size() <= BRIDGED_BYTES ? (int) file.size() : headBytes));
     int version = head.length < Integer.BYTES ? 0 : ByteBuffer.wrap(head).getInt();
+    boolean hasOrder = version == Segment.VERSION_3 && isDirectory(Segment.HEAD_BYTES, headBytes);
     boolean hasDirectory =
-        version == Segment.VERSION_2
-            && Records.is(
-                Records.Kind.DIRECTORY,
-                Arrays.copyOfRange(head, Integer.BYTES, Segment.HEAD_BYTES));
+        (hasOrder || version == Segment.VERSION_2)
+            && isDirectory(Integer.BYTES, Segment.HEAD_BYTES);
+    int shards = Segment.HEAD_BYTES + Records.HEADER_BYTES;
+    order = new int[ShardAssignment.SHARDS];
+    Arrays.setAll(
+        order,
+        slot -> hasOrder ? ByteBuffer.wrap(head).getShort(shards + slot * Short.BYTES) : slot);
     int body = Integer.BYTES + Records.HEADER_BYTES;
     if (hasDirectory) {
       answerOffsets = offsets(body);
@@ -60,6 +66,14 @@ final class SegmentReader {
       answerOffsets = version == Segment.VERSION_1 ? offsets(Integer.BYTES) : new int[0];
       fingerprintOffsets = new int[0];
     }
+  }
+
+  private boolean isDirectory(int from, int to) {
+    return Records.is(Records.Kind.DIRECTORY, Arrays.copyOfRange(head, from, to));
+  }
+
+  private IntStream slotsOf(BitSet shards) {
+    return IntStream.range(0, order.length).filter(slot -> shards.get(order[slot]));
   }
 
   /**
@@ -73,9 +87,9 @@ final class SegmentReader {
     for (Range range : ranges(fingerprintOffsets, shards)) {
       byte[] bytes = read(range);
       List<Fingerprint> found = new ArrayList<>();
-      for (int shard : shards.stream().toArray()) {
-        int from = fingerprintOffsets[shard] - range.from();
-        int to = fingerprintOffsets[shard + 1] - range.from();
+      for (int slot : slotsOf(shards).toArray()) {
+        int from = fingerprintOffsets[slot] - range.from();
+        int to = fingerprintOffsets[slot + 1] - range.from();
         if (from >= 0 && to > from && to <= bytes.length) {
           sound &= decodeFingerprints(Arrays.copyOfRange(bytes, from, to), found);
         }
@@ -115,18 +129,14 @@ final class SegmentReader {
     return sound;
   }
 
-  /** Reads of the shards' answers, in a run's order. Each fails if it meets damage. */
-  List<Supplier<List<Entry>>> sortedPieces(BitSet shards, int pieceBytes) {
-    return Lists.transform(
-        ranges(answerOffsets, shards, pieceBytes), range -> () -> sorted(range, shards));
-  }
-
-  private List<Entry> sorted(Range range, BitSet shards) {
+  /** All its answers, in a run's order. Fails if it meets damage. */
+  List<Entry> sorted() {
     List<Entry> entries = new ArrayList<>();
-    if (!Entry.scan(read(range), entries)) {
+    if (!hasSoundDirectory()
+        || !ranges(answerOffsets, Segment.allShards(), Integer.MAX_VALUE).stream()
+            .allMatch(range -> Entry.scan(read(range), entries))) {
       throw StoreException.damaged(store.uri(file.key()), null);
     }
-    entries.removeIf(entry -> !shards.get(RunDirectory.shardOf(entry.position())));
     entries.sort(Entry.RUN_ORDER);
     return entries;
   }
@@ -135,7 +145,7 @@ final class SegmentReader {
    * Whether every answer lies where the directory says that its shard does. Version 1 has no
    * checksum of that, so it is read whole.
    */
-  boolean hasSoundDirectory() {
+  private boolean hasSoundDirectory() {
     if (!isWhole() || fingerprintOffsets.length > 0) {
       return isWhole();
     }
@@ -193,16 +203,16 @@ final class SegmentReader {
     return sound ? offsets : new int[0];
   }
 
-  private static List<Range> ranges(int[] offsets, BitSet shards) {
+  private List<Range> ranges(int[] offsets, BitSet shards) {
     return ranges(offsets, shards, PIECE_BYTES);
   }
 
-  private static List<Range> ranges(int[] offsets, BitSet shards, int pieceBytes) {
+  private List<Range> ranges(int[] offsets, BitSet shards, int pieceBytes) {
     List<Range> ranges = new ArrayList<>();
-    for (int shard = 0; shard < offsets.length - 1; shard++) {
-      int start = offsets[shard];
-      int end = offsets[shard + 1];
-      if (start < end && shards.get(shard)) {
+    for (int slot = 0; slot < offsets.length - 1; slot++) {
+      int start = offsets[slot];
+      int end = offsets[slot + 1];
+      if (start < end && shards.get(order[slot])) {
         boolean joins =
             !ranges.isEmpty()
                 && start - ranges.getLast().to() <= BRIDGED_BYTES

@@ -1,85 +1,86 @@
 package dev.lanternfish.calls.answers;
 
-import com.google.common.collect.Maps;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toSet;
+
+import com.google.common.collect.Lists;
+import dev.lanternfish.calls.answers.Manifest.Change;
+import dev.lanternfish.calls.answers.ManifestWriter.Receipt;
 import dev.lanternfish.calls.answers.ValueFiles.Spool;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.StoreException;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
-import java.util.concurrent.BlockingQueue;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
-import java.util.function.LongConsumer;
-import java.util.function.LongPredicate;
-import java.util.stream.Collectors;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Takes paid answers to the store, by way of the spool on this node's disk. Each upload adds a
- * small segment to a series. Now and then the whole series replaces them, so that the number of
- * files follows their bytes and not the time.
+ * Takes paid answers to the store, by way of the spool on this node's disk. A few go through the
+ * manifest's writer, which pools them with other workers'. Many get a segment of their own, and so
+ * do any that the writer fails to take. They count as uploaded only once the manifest names their
+ * file.
  */
 final class SegmentWriter {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentWriter.class);
-  private static final int MOST_PARTS = 20;
 
-  /** Parts of this size are not worth merging. */
-  private static final int LARGE_PART_BYTES = 1 << 20;
+  /** So many bytes are worth a request of their own. */
+  private static final int UNPOOLED_BYTES = 1 << 20;
 
-  /** What the store has of one spool file. */
-  private static final class Uploaded {
-    final List<Segment.Name> parts = new ArrayList<>();
-    int bytes;
-  }
+  private static final int NAMESPACES_AT_ONCE = 16;
 
-  /** Answers that the disk refused. */
-  private record Unspooled(long namespace, long series, List<Entry> entries) {}
+  /** Stands for the spool file of answers that the disk refused, and that wait on the heap. */
+  private static final int NO_FILE = -1;
 
-  private record Part(long namespace, Segment.Name name) {
-    String key() {
-      return CacheNamespace.prefix(namespace) + name;
-    }
-  }
+  /** Answers that go to the store together. */
+  private record Piece(long namespace, int file, long bytes, Supplier<List<Entry>> entries) {}
+
+  /**
+   * A piece that is in the store, and not in the manifest yet.
+   *
+   * @param cleanNanos when the last upload that left nothing behind had begun
+   */
+  private record Unnamed(Piece piece, Change change, long cleanNanos) {}
 
   private final ObjectStore store;
   private final LocalAnswers local;
-  private final LongPredicate retired;
-  private final LongConsumer onUpload;
-  private final Map<Integer, Uploaded> uploaded = new HashMap<>();
-  private final Queue<Unspooled> unspooled = new ConcurrentLinkedQueue<>();
-  private final BlockingQueue<Part> replacedParts = new LinkedBlockingQueue<>();
-  private final Object deleting = new Object();
-  private final Map<String, Long> unrecorded = new ConcurrentHashMap<>();
+  private final Manifests manifests;
+  private final Retirements retirements;
 
-  /** For each unrecorded segment of replacements, when the last upload before it began. */
-  private final Map<String, Long> unprotectedSince = new ConcurrentHashMap<>();
+  /** How much of each spool file the store has. */
+  private final Map<Integer, Integer> uploadedBytes = new ConcurrentHashMap<>();
 
+  private final Queue<Piece> unspooled = new ConcurrentLinkedQueue<>();
+  private final Set<Unnamed> unnamed = ConcurrentHashMap.newKeySet();
+
+  /** The latest {@link Manifest#removals} that each namespace is known to have reached. */
+  private final Map<Long, Long> removals = new ConcurrentHashMap<>();
+
+  private final Object uploading = new Object();
+  private final Object entering = new Object();
   private final AtomicLong heapBytes = new AtomicLong();
-  private final AtomicLong segments = new AtomicLong();
+  private final AtomicLong pieces = new AtomicLong();
   private volatile long uploadedAtNanos = System.nanoTime();
-
-  private long lastCreated;
   private boolean failing;
 
-  /**
-   * @param retired tells the namespaces that must stay out of the store
-   * @param onUpload is told the namespace of each attempt
-   */
   SegmentWriter(
-      ObjectStore store, LocalAnswers local, LongPredicate retired, LongConsumer onUpload) {
+      ObjectStore store, LocalAnswers local, Manifests manifests, Retirements retirements) {
     this.store = store;
     this.local = local;
-    this.retired = retired;
-    this.onUpload = onUpload;
+    this.manifests = manifests;
+    this.retirements = retirements;
   }
 
   /** Returns the answers' series. It never waits for the store, and never drops one. */
@@ -91,7 +92,7 @@ final class SegmentWriter {
       long series = Segment.newSeries();
       local.copy(namespace, series, entries);
       heapBytes.addAndGet(Entry.size(entries));
-      unspooled.add(new Unspooled(namespace, series, entries));
+      unspooled.add(new Piece(namespace, NO_FILE, Entry.size(entries), () -> entries));
       return series;
     }
   }
@@ -101,167 +102,182 @@ final class SegmentWriter {
   }
 
   /**
-   * When the last upload that left nothing behind began. Replacements count as left behind, and so
-   * keep their replicas, until the loss of their file would be noticed.
+   * When the last upload that left nothing behind began. Answers count as left behind, and so keep
+   * their replicas and claims, until the manifest names their file.
    */
   long uploadedAtNanos() {
     long latest = uploadedAtNanos;
-    return unprotectedSince.values().stream().reduce(latest, Math::min);
+    synchronized (unnamed) {
+      return unnamed.stream().map(Unnamed::cleanNanos).reduce(latest, Math::min);
+    }
   }
 
-  private void noteRecorded(String key) {
-    unrecorded.remove(key);
-    unprotectedSince.remove(key);
+  /** Rises with each upload. */
+  long progress() {
+    return pieces.get();
   }
 
   /**
-   * Hands over, by namespace, the keys of segments whose loss must be noticed, each until that
-   * works: those that it will not merge, and all that replace answers.
+   * Copies all that was added so far, and says whether that worked.
+   *
+   * @param urgent whether rows wait for it
    */
-  void reportLasting(BiConsumer<Long, List<String>> listener) {
-    Map<Long, List<String>> byNamespace = new HashMap<>();
-    unrecorded.forEach(
-        (key, namespace) ->
-            byNamespace.computeIfAbsent(namespace, _ -> new ArrayList<>()).add(key));
-    byNamespace.forEach(
-        (namespace, keys) -> {
-          listener.accept(namespace, keys);
-          keys.forEach(this::noteRecorded);
-        });
-  }
-
-  /** How many it has written. */
-  long segments() {
-    return segments.get();
-  }
-
-  /** Copies all that was added so far, and says whether that worked. */
-  boolean upload() {
-    long began = System.nanoTime();
-
-    try {
-      while (unspooled.peek() instanceof Unspooled next) {
-        upload(next);
-      }
-      for (Spool spool : local.values.spools()) {
-        upload(spool);
-      }
-      local.completeSpoolsIfMany();
-      noteFailing(false, "");
-      uploadedAtNanos = began;
-
-      return true;
-    } catch (IOException | RuntimeException e) {
-      noteFailing(true, String.valueOf(e.getMessage()));
-
-      return false;
-    }
-  }
-
-  /**
-   * Once this returns, nothing more is written for a namespace that was retired before the call.
-   */
-  synchronized void awaitOpenUpload() {}
-
-  private synchronized void upload(Unspooled next) {
-    if (unspooled.peek() == next) {
-      write(next.namespace(), next.series(), next.entries());
-      unspooled.remove();
-      heapBytes.addAndGet(-Entry.size(next.entries()));
-    }
-  }
-
-  private synchronized void upload(Spool spool) throws IOException {
-    Uploaded so = uploaded.computeIfAbsent(spool.file(), _ -> new Uploaded());
-    int parts = so.parts.size() + (spool.size() > so.bytes ? 1 : 0);
-    boolean merge =
-        parts > MOST_PARTS
-            || (spool.complete() && parts > 1 && spool.size() / parts < LARGE_PART_BYTES);
-    if (merge || spool.size() > so.bytes) {
-      List<Entry> entries = Entry.salvage(local.values.read(spool, merge ? 0 : so.bytes));
-      List<Segment.Name> replaced = merge ? List.copyOf(so.parts) : List.of();
-      so.parts.addAll(write(spool.namespace(), spool.series(), entries));
-      so.bytes = spool.size();
-      so.parts.removeAll(replaced);
-      // If the disk has damaged an answer, its part has the only sound copy.
-      if (Entry.size(entries) == spool.size()) {
-        replaced.forEach(part -> replacedParts.add(new Part(spool.namespace(), part)));
-      }
-    }
-    if (spool.complete()) {
-      so.parts.forEach(
-          part ->
-              unrecorded.put(CacheNamespace.prefix(spool.namespace()) + part, spool.namespace()));
-      uploaded.remove(spool.file());
-      local.values.release(spool);
-    }
-  }
-
-  /**
-   * Replacements get a segment of their own. If that becomes unreadable, it casts doubt only on the
-   * shards that they are in.
-   */
-  private List<Segment.Name> write(long namespace, long series, List<Entry> entries) {
-    List<Segment.Name> names = new ArrayList<>();
-    for (List<Entry> kind :
-        entries.stream().collect(Collectors.partitioningBy(Entry::replaces)).values()) {
-      if (!kind.isEmpty() && !retired.test(namespace)) {
-        names.add(writeSegment(namespace, series, kind));
-      }
-    }
-    return names;
-  }
-
-  private Segment.Name writeSegment(long namespace, long series, List<Entry> entries) {
-    int generation = local.index.generation();
-    long newest = entries.stream().mapToLong(Entry::storedAtMillis).max().orElseThrow();
-    // Whatever the clock does, each name is new, and no older than its answers.
-    lastCreated = Math.max(lastCreated + 1, Math.max(newest, System.currentTimeMillis()));
-    Segment.Name name = Segment.Name.of(lastCreated, series, entries);
-    try {
-      store.put(CacheNamespace.prefix(namespace) + name, Segment.encode(entries));
-    } finally {
-      onUpload.accept(namespace);
-    }
-    local.index.noteTaken(namespace, name, Segment.allShards(), generation);
-    if (name.replaces()) {
-      unprotectedSince.put(CacheNamespace.prefix(namespace) + name, uploadedAtNanos);
-      unrecorded.put(CacheNamespace.prefix(namespace) + name, namespace);
-    }
-    segments.incrementAndGet();
-    return name;
-  }
-
-  /** Apart from the uploads, which must not wait for it. A failure leaves parts to a compaction. */
-  void deleteReplaced(Consumer<ManifestWriter.Change> manifest) {
-    synchronized (deleting) {
-      List<Part> due = new ArrayList<>();
-      replacedParts.drainTo(due);
+  boolean upload(boolean urgent) {
+    synchronized (uploading) {
+      long began = System.nanoTime();
       try {
-        due.stream()
-            .filter(part -> part.name().replaces())
-            .collect(
-                Collectors.groupingBy(
-                    Part::namespace, Collectors.mapping(Part::key, Collectors.toList())))
-            .forEach(
-                (namespace, keys) -> {
-                  // What they were merged into takes their place in the same version.
-                  List<String> added =
-                      List.copyOf(Maps.filterValues(unrecorded, namespace::equals).keySet());
-                  manifest.accept(new ManifestWriter.Change(namespace, added, keys));
-                  added.forEach(this::noteRecorded);
-                });
-        if (!due.isEmpty()) {
-          store.deleteAll(due.stream().map(Part::key).toList());
-        }
-        due.forEach(part -> local.index.forget(part.namespace(), part.name()));
-      } catch (StoreException e) {
-        LOG.debug("could not delete the parts of a merged series", e);
+        List<Piece> onHeap = List.copyOf(unspooled);
+        List<Spool> spools = local.values.spools();
+        Set<Long> namespaces = new HashSet<>(Lists.transform(onHeap, Piece::namespace));
+        namespaces.addAll(Lists.transform(spools, Spool::namespace));
+        Concurrently.forEach(
+            namespaces, NAMESPACES_AT_ONCE, namespace -> upload(namespace, onHeap, spools, urgent));
+        release(spools);
+        local.completeSpoolsIfMany();
+        noteFailing(false, "");
+        uploadedAtNanos = began;
+        return true;
+      } catch (IOException | RuntimeException e) {
+        noteFailing(true, String.valueOf(e.getMessage()));
+        return false;
       }
     }
   }
 
-  private synchronized void noteFailing(boolean now, String reason) {
+  private void upload(long namespace, List<Piece> onHeap, List<Spool> spools, boolean urgent) {
+    List<Piece> own = onHeap.stream().filter(piece -> piece.namespace() == namespace).toList();
+    if (!own.isEmpty()) {
+      List<Entry> entries = own.stream().flatMap(piece -> piece.entries().get().stream()).toList();
+      upload(new Piece(namespace, NO_FILE, Entry.size(entries), () -> entries), urgent);
+      unspooled.removeAll(Set.copyOf(own));
+    }
+    for (Spool spool : spools) {
+      int from = uploadedBytes.getOrDefault(spool.file(), 0);
+      if (spool.namespace() == namespace && spool.size() > from) {
+        upload(
+            new Piece(namespace, spool.file(), spool.size() - from, () -> read(spool, from)),
+            urgent);
+        uploadedBytes.put(spool.file(), spool.size());
+      }
+    }
+  }
+
+  private List<Entry> read(Spool spool, int from) {
+    try {
+      return Entry.salvage(local.values.read(spool, from));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private void upload(Piece piece, boolean urgent) {
+    long namespace = piece.namespace();
+    List<Entry> entries = retirements.isRetired(namespace) ? List.of() : piece.entries().get();
+    if (entries.isEmpty()) {
+      forget(piece);
+    } else if (piece.bytes() < UNPOOLED_BYTES
+        && manifests.pool(namespace, entries, urgent).orElse(null) instanceof Receipt receipt) {
+      removals.put(namespace, receipt.removals());
+      receipt.parts().forEach(part -> index(namespace, part.key(), part.unshared(), entries));
+      forget(piece);
+    } else {
+      replace(null, new Unnamed(piece, uploadAlone(namespace, entries), uploadedAtNanos));
+    }
+    pieces.incrementAndGet();
+  }
+
+  private Change uploadAlone(long namespace, List<Entry> entries) {
+    long since = removals.getOrDefault(namespace, Manifest.SINCE_UNKNOWN);
+    List<AnswerFile> files = new ArrayList<>();
+    retirements.write(
+        namespace, () -> files.addAll(new Pool(namespace, List.of(entries)).upload(store)));
+    return Change.of(files, List.of(), since);
+  }
+
+  /** Enters the segments that this node has uploaded by itself. Uploads do not wait for that. */
+  void enterUploaded(boolean urgent) {
+    synchronized (entering) {
+      Concurrently.forEach(
+          List.copyOf(unnamed).stream()
+              .collect(groupingBy(each -> each.piece().namespace()))
+              .entrySet(),
+          NAMESPACES_AT_ONCE,
+          group -> enter(group.getKey(), group.getValue(), urgent));
+    }
+  }
+
+  private void enter(long namespace, List<Unnamed> group, boolean urgent) {
+    if (!retirements.isRetired(namespace)) {
+      Map<String, Long> added = new HashMap<>();
+      group.forEach(each -> added.putAll(each.change().added()));
+      long since = group.stream().mapToLong(each -> each.change().since()).min().orElseThrow();
+      Receipt receipt = manifests.enter(namespace, new Change(added, List.of(), since), urgent);
+      removals.put(namespace, receipt.removals());
+      if (!receipt.accepted()) {
+        group.forEach(this::uploadAgain);
+        return;
+      }
+      for (Unnamed each : group) {
+        List<Entry> entries = each.piece().entries().get();
+        each.change()
+            .added()
+            .keySet()
+            .forEach(key -> index(namespace, key, Segment.allShards(), entries));
+      }
+    }
+    for (Unnamed each : group) {
+      forget(each.piece());
+      replace(each, null);
+    }
+  }
+
+  /** Its file is gone, and may have been lost. */
+  private void uploadAgain(Unnamed old) {
+    Piece piece = old.piece();
+    replace(
+        old,
+        new Unnamed(
+            piece, uploadAlone(piece.namespace(), piece.entries().get()), old.cleanNanos()));
+  }
+
+  private void replace(@Nullable Unnamed old, @Nullable Unnamed next) {
+    synchronized (unnamed) {
+      Optional.ofNullable(old).ifPresent(unnamed::remove);
+      Optional.ofNullable(next).ifPresent(unnamed::add);
+    }
+  }
+
+  private void index(long namespace, String key, BitSet shards, List<Entry> entries) {
+    if (retirements.isRetired(namespace)) {
+      return;
+    }
+    Segment.Name name = Segment.Name.parse(key).orElseThrow();
+    local.noteUploaded(
+        namespace,
+        name,
+        entries.stream().filter(each -> each.replaces() == name.replaces()).toList(),
+        shards);
+  }
+
+  private void forget(Piece piece) {
+    heapBytes.addAndGet(piece.file() == NO_FILE ? -piece.bytes() : 0);
+  }
+
+  /** Lets the disk evict the complete files whose answers are all in named segments. */
+  private void release(List<Spool> spools) throws IOException {
+    Set<Integer> needed;
+    synchronized (unnamed) {
+      needed = unnamed.stream().map(each -> each.piece().file()).collect(toSet());
+    }
+    for (Spool spool : spools) {
+      if (spool.complete() && !needed.contains(spool.file())) {
+        local.values.release(spool);
+        uploadedBytes.remove(spool.file());
+      }
+    }
+  }
+
+  private void noteFailing(boolean now, String reason) {
     if (now && !failing) {
       LOG.warn("answers wait on this node's disk until the store takes them: {}", reason);
     } else if (failing && !now) {

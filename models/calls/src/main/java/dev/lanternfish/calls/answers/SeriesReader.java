@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.util.BitSet;
@@ -9,47 +9,73 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 
 /** Reads back answers that the index has and the disk lacks, and keeps their neighbours too. */
-final class SeriesReader implements ReadThrough.Source {
+final class SeriesReader {
   private final ObjectStore store;
   private final LocalAnswers local;
   private final long namespace;
-  private final SegmentListing listing;
+  private final RunCache cache;
 
-  SeriesReader(ObjectStore store, LocalAnswers local, long namespace, SegmentListing listing) {
+  SeriesReader(ObjectStore store, LocalAnswers local, long namespace, RunCache cache) {
     this.store = store;
     this.local = local;
     this.namespace = namespace;
-    this.listing = listing;
+    this.cache = cache;
   }
 
-  @Override
-  public Map<CallKey, Stored> read(long series, Set<CallKey> keys) {
+  /**
+   * The newest answers to keys that the index has in a series. That may be newer than the manifest
+   * that this node has, or merged into a run since. Blocks, and fails if it cannot tell.
+   */
+  Map<CallKey, Stored> read(long series, Set<CallKey> keys) {
     try {
-      Map<CallKey, Stored> found = readListed(series, keys);
-      if (found.size() == keys.size()) {
+      Map<CallKey, Stored> found = readWithRuns(runs().segmentsOf(series), keys);
+      if (areNewest(keys, found)) {
         return found;
       }
     } catch (StoreException e) {
-      // The series may have been merged since it was listed. Any other failure comes again.
+      // Any failure but that of a merged segment comes again.
     }
-    listing.refresh();
-    return readListed(series, keys);
+    Manifest manifest = runs().refresh();
+    List<AnswerFile> segments = runs().segmentsOf(series);
+    Map<CallKey, Stored> found = readWithRuns(segments, keys);
+    // An answer that its buyer has passed on bears the series of that buyer's spool.
+    return segments.isEmpty() && !areNewest(keys, found)
+        ? readWithRuns(manifest.segments().reversed(), keys)
+        : found;
   }
 
-  private Map<CallKey, Stored> readListed(long series, Set<CallKey> keys) {
+  private Runs runs() {
+    return cache.of(namespace);
+  }
+
+  private boolean areNewest(Set<CallKey> keys, Map<CallKey, Stored> found) {
+    return keys.stream()
+        .allMatch(
+            key ->
+                found.get(key) instanceof Stored stored
+                    && !local.isReplaced(namespace, key, stored.storedAtMillis()));
+  }
+
+  private Map<CallKey, Stored> readWithRuns(List<AnswerFile> segments, Set<CallKey> keys) {
+    Map<CallKey, Stored> found = readSegments(segments, keys);
+    if (found.size() < keys.size()) {
+      runs().searchAll();
+    }
+    return runs().read(keys, found);
+  }
+
+  private Map<CallKey, Stored> readSegments(List<AnswerFile> segments, Set<CallKey> keys) {
     BitSet shards = new BitSet();
     keys.forEach(key -> shards.set(key.shard()));
     Map<CallKey, Stored> found = new HashMap<>();
-    for (Listed segment : listing.of(series)) {
-      if (segment.name().mayHoldAny(shards)) {
-        new SegmentReader(store, segment.file())
-            .entries(shards, entries -> take(series, entries, keys, found));
-        if (found.size() == keys.size() && areNewest(keys)) {
-          break;
-        }
+    for (AnswerFile segment : segments) {
+      if (segment.name().mayHoldAny(shards) && !areNewest(keys, found)) {
+        readSegment(
+            segment, shards, entries -> take(segment.name().series(), entries, keys, found));
       }
     }
     // Where the newest answer is damaged, the series may still have the one that it replaced.
@@ -59,10 +85,15 @@ final class SeriesReader implements ReadThrough.Source {
         .collect(Collectors.toMap(Entry::key, Entry::stored));
   }
 
-  /** Only the answer that the index knows is restored, and a later segment may have that one. */
-  private boolean areNewest(Set<CallKey> keys) {
-    return local.get(namespace, List.copyOf(keys)).stream()
-        .allMatch(LocalAnswers.Found.Here.class::isInstance);
+  /** The answers of a missing one are bought again. */
+  private void readSegment(AnswerFile segment, BitSet shards, Consumer<List<Entry>> reader) {
+    try {
+      var _ = segment.read(store, file -> new SegmentReader(store, file).entries(shards, reader));
+    } catch (StoreException e) {
+      if (e.state() != SqlState.UNDEFINED_FILE || !runs().refresh().names(segment.key())) {
+        throw e;
+      }
+    }
   }
 
   private void take(

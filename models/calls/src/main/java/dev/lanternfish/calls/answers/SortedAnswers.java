@@ -1,8 +1,10 @@
 package dev.lanternfish.calls.answers;
 
 import com.google.common.collect.AbstractIterator;
+import com.google.common.collect.Lists;
 import dev.lanternfish.calls.answers.RunDirectory.Page;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.util.ArrayList;
@@ -18,13 +20,29 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads some shards of a segment or a run in a run's order, and fails on any damage. */
 final class SortedAnswers {
+  private record Piece(BitSet shards, Supplier<byte[]> records) {
+    List<Entry> entries(BitSet wanted) {
+      List<Entry> entries = new ArrayList<>();
+      if (!Entry.scan(records.get(), entries)) {
+        throw new SqlException(SqlState.IO_ERROR, "the disk has damaged a scratch file of answers");
+      }
+      entries.removeIf(entry -> !wanted.get(entry.shard()));
+      return entries;
+    }
+  }
+
   private final ObjectStore store;
   private final ObjectStore.Listed file;
   private final int pieceBytes;
   private final Function<BitSet, List<Supplier<List<Entry>>>> pieces;
 
-  /** Blocks. It holds two pieces at a time. */
+  /** Blocks. It holds a run's answers two pieces at a time, and a segment's on the heap. */
   SortedAnswers(ObjectStore store, ObjectStore.Listed file, int pieceBytes) {
+    this(store, file, pieceBytes, new Shelf(null));
+  }
+
+  /** The same, but a segment is read at once, and waits on the shelf. */
+  SortedAnswers(ObjectStore store, ObjectStore.Listed file, int pieceBytes, Shelf shelf) {
     this.store = store;
     this.file = file;
     this.pieceBytes = pieceBytes;
@@ -32,10 +50,23 @@ final class SortedAnswers {
       RunDirectory directory = RunDirectory.read(store, file);
       pieces = shards -> ofRun(directory, shards);
     } else {
-      var reader = new SegmentReader(store, file);
-      require(reader.hasSoundDirectory());
-      pieces = shards -> reader.sortedPieces(shards, pieceBytes);
+      List<Piece> sorted = shelve(new SegmentReader(store, file).sorted(), shelf);
+      pieces = shards -> ofSegment(sorted, shards);
     }
+  }
+
+  private List<Piece> shelve(List<Entry> sorted, Shelf shelf) {
+    long average = Math.max(1, Entry.size(sorted) / Math.max(1, sorted.size()));
+    return Lists.partition(sorted, (int) Math.max(1, pieceBytes / average)).stream()
+        .map(some -> new Piece(Entry.shardsOf(some), shelf.keep(Entry.concat(some))))
+        .toList();
+  }
+
+  private static List<Supplier<List<Entry>>> ofSegment(List<Piece> pieces, BitSet shards) {
+    return pieces.stream()
+        .filter(piece -> piece.shards().intersects(shards))
+        .<Supplier<List<Entry>>>map(piece -> () -> piece.entries(shards))
+        .toList();
   }
 
   /** Each piece is read while the one before it is used. */

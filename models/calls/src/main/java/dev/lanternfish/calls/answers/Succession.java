@@ -134,7 +134,7 @@ public final class Succession {
 
   /** False if it has expired, also if that was before its cache_ttl was raised. */
   private static boolean isNeeded(AnswerLifetime lifetime, long dateMillis, long expiryMillis) {
-    long mayBeExpired = System.currentTimeMillis() + RunListing.CLOCK_SKEW.toMillis();
+    long mayBeExpired = System.currentTimeMillis() + ManifestFile.CLOCK_SKEW.toMillis();
     return lifetime.expiry(dateMillis, expiryMillis) > mayBeExpired
         && dateMillis >= lifetime.usableSinceMillis();
   }
@@ -175,11 +175,13 @@ public final class Succession {
     private final List<File> spoiled;
 
     Namespace(long id) {
-      manifest = Manifest.newest(store, id);
-      uncopied = File.among(manifest.files()).filter(file -> !sound.contains(file.key)).toList();
+      var versions = new ManifestVersions(store, id);
+      manifest = versions.read();
+      uncopied =
+          File.among(manifest.files().keySet()).filter(file -> !sound.contains(file.key)).toList();
       List<File> absent = uncopied.stream().filter(file -> store.stat(file.key).isEmpty()).toList();
       // A merge writes a new manifest before it deletes anything.
-      Set<String> stillNamed = Set.copyOf(Manifest.newest(store, id).files());
+      Set<String> stillNamed = versions.read().files().keySet();
       spoiled =
           Stream.concat(
                   absent.stream().filter(file -> stillNamed.contains(file.key)),
@@ -189,8 +191,7 @@ public final class Succession {
     }
 
     boolean hasSuccessorsOf(File gone) {
-      if (manifest.files().contains(gone.key)
-          || spoiled.stream().anyMatch(file -> file.mayReplace(gone))) {
+      if (manifest.names(gone.key) || spoiled.stream().anyMatch(file -> file.mayReplace(gone))) {
         return false;
       }
       List<File> heirs =
@@ -198,7 +199,8 @@ public final class Succession {
               .filter(file -> sound.contains(file.key) && file.mayReplace(gone))
               .toList();
       if (!manifest.hasRemoved(gone.key)) {
-        // A series is joined with no word in the manifest, and a restore starts that afresh.
+        // It forgets old removals, a restore starts it afresh, and earlier releases joined a series
+        // with no word in it.
         return gone.isCoveredBy(heirs.stream().filter(heir -> !heir.isRun()))
             || holdAnswersOf(gone, heirs.stream().filter(File::isRun).toList());
       }

@@ -1,11 +1,10 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.calls.answers.SegmentListing.Listed;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.ObjectStore;
+import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -18,21 +17,24 @@ public final class SyntheticAnswers {
 
   private final ObjectStore store;
   private final long namespace;
+  private final ManifestVersions manifest;
 
   /** The store must have answers in just one namespace. */
   public SyntheticAnswers(ObjectStore store) {
     this.store = store;
     namespace = CacheNamespace.ofFile(store.list("answers/").getFirst().key());
+    manifest = new ManifestVersions(store, namespace);
   }
 
-  /** Adds at least so many. If it compacts, it leaves the files that a single owner would. */
+  /** Adds at least so many. If it compacts, it leaves the files that workers would. */
   public void add(long count, boolean compacts) {
-    int round = CompactionPolicy.DEFAULT.leastSeries();
+    int round = CompactionPolicy.DEFAULT.leastSegments();
     for (long left = Math.ceilDiv(count, IN_A_SEGMENT); left > 0; left -= round) {
       Concurrently.forEach(
           Collections.nCopies((int) Math.min(left, round), IN_A_SEGMENT),
           WRITES_AT_ONCE,
           this::addSegment);
+      var _ = manifest.sweep();
       if (compacts) {
         compact();
       }
@@ -57,7 +59,7 @@ public final class SyntheticAnswers {
   }
 
   private void compact() {
-    for (List<Listed> due = due(); !due.isEmpty(); due = due()) {
+    for (List<AnswerFile> due = due(); !due.isEmpty(); due = due()) {
       merge(due);
     }
   }
@@ -67,30 +69,22 @@ public final class SyntheticAnswers {
     merge(files());
   }
 
-  private void merge(List<Listed> files) {
-    new RunMerge(
-            store,
-            namespace,
-            files,
-            System.currentTimeMillis(),
-            AnswerLifetime.AS_WRITTEN,
-            () -> false)
-        .run(_ -> 0);
+  private void merge(List<AnswerFile> files) {
+    long now = System.currentTimeMillis();
+    var merge = new RunMerge(store, namespace, files, now, AnswerLifetime.AS_WRITTEN, () -> false);
+    manifest.apply(
+        merge.run(Manifest.SINCE_UNKNOWN, Path.of(System.getProperty("java.io.tmpdir"))));
   }
 
   public boolean isCompacted() {
     return due().isEmpty();
   }
 
-  private List<Listed> due() {
-    return CompactionPolicy.DEFAULT.choose(
-        files(), Segment.allShards(), System.currentTimeMillis());
+  private List<AnswerFile> due() {
+    return CompactionPolicy.DEFAULT.choose(files(), System.currentTimeMillis());
   }
 
-  private List<Listed> files() {
-    List<Listed> files =
-        new ArrayList<>(SegmentListing.list(store, CacheNamespace.prefix(namespace)));
-    files.addAll(RunListing.list(store, namespace));
-    return files;
+  private List<AnswerFile> files() {
+    return manifest.read().files().values().asList();
   }
 }

@@ -14,8 +14,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
+import java.util.concurrent.Semaphore;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -28,10 +28,10 @@ import org.slf4j.LoggerFactory;
 final class Upkeep implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Upkeep.class);
   private static final Duration UPLOADS = Duration.ofSeconds(1);
-  private static final Duration HURRIED_UPLOADS = Duration.ofMillis(100);
+  private static final Duration AT_ONCE = Duration.ofMillis(1);
   private static final Duration CHECKS = Duration.ofSeconds(5);
   private static final Duration REPAIRS = Duration.ofSeconds(20);
-  private static final Duration LONGEST_SERIES = Duration.ofMinutes(10);
+  private static final Duration LONGEST_SPOOL = Duration.ofMinutes(10);
   private static final Duration EXPIRY = Duration.ofHours(6);
 
   /** A node that is stopping waits so long for each segment to reach the store. */
@@ -43,44 +43,44 @@ final class Upkeep implements AutoCloseable {
   private final RunCache runs;
   private final ObjectStore store;
   private final LocalAnswers local;
+  private final ManifestWriters manifests;
   private final Retirements retirements;
   private final Runnable onIndexLost;
   private final ScheduledExecutorService threads =
       Executors.newScheduledThreadPool(
-          8, Thread.ofPlatform().name("answers-upkeep").daemon().factory());
-  private final AtomicBoolean hurried = new AtomicBoolean();
+          10, Thread.ofPlatform().name("answers-upkeep").daemon().factory());
+  private final Semaphore hurried = new Semaphore(0);
+  private final Semaphore uploaded = new Semaphore(0);
+  private final Map<CacheNamespace, SegmentLoader> watched = new ConcurrentHashMap<>();
+  private final Set<CacheNamespace> following = ConcurrentHashMap.newKeySet();
   private final Set<Long> namespaces = ConcurrentHashMap.newKeySet();
   private final Set<Long> recentlyUsed = ConcurrentHashMap.newKeySet();
-  private long nextUploadNanos = System.nanoTime();
 
   Upkeep(
       ObjectStore store,
       AnswerStore.Node node,
       LocalAnswers local,
       RunCache runs,
+      ManifestWriters manifests,
+      Retirements retirements,
       Runnable onIndexLost) {
     this.node = node;
     this.runs = runs;
     this.store = store;
     this.local = local;
     this.onIndexLost = onIndexLost;
-    retirements = new Retirements(store);
-    compactor = new Compactor(store, node, local, retirements);
-    compactor.manifests.registerHandler();
-    writer =
-        new SegmentWriter(
-            store,
-            local,
-            retirements::isRetired,
-            namespace -> retirements.checkLater(List.of(namespace)));
+    this.manifests = manifests;
+    this.retirements = retirements;
+    compactor = new Compactor(store, node, manifests, retirements, runs.folder);
+    writer = new SegmentWriter(store, local, manifests, retirements);
     namespaces.addAll(local.namespaces());
     mayHaveMissedNews();
-    every(Duration.ZERO, HURRIED_UPLOADS, this::uploadIfDue);
+    every(Duration.ZERO, AT_ONCE, this::upload);
+    every(Duration.ZERO, AT_ONCE, this::enterUploaded);
     every(Duration.ZERO, UPLOADS, () -> local.keepUnderCap(runs));
-    every(UPLOADS, UPLOADS, this::recordSegments);
-    every(CHECKS, CHECKS, compactor::compact);
-    every(CHECKS, CHECKS, runs::lookForMissingFiles);
-    every(LONGEST_SERIES, LONGEST_SERIES, local.values::completeAll);
+    every(UPLOADS, UPLOADS, compactor::review);
+    every(CHECKS, CHECKS, this::followMerges);
+    every(LONGEST_SPOOL, LONGEST_SPOOL, local.values::completeAll);
     every(REPAIRS, REPAIRS, this::repairIndex);
     every(Duration.ZERO, CHECKS, this::checkRetirements);
     every(Duration.ofHours(1), EXPIRY, this::expire);
@@ -91,32 +91,65 @@ final class Upkeep implements AutoCloseable {
     recentlyUsed.add(namespace);
   }
 
+  /** Its last buyer may have missed an erasure too. */
+  void noteAdoption(long namespace) {
+    noteUse(namespace);
+    retirements.checkLater(List.of(namespace));
+  }
+
+  void watch(CacheNamespace namespace, SegmentLoader loader) {
+    watched.put(namespace, loader);
+  }
+
   void mayHaveMissedNews() {
     retirements.checkLater(namespaces);
-    namespaces.forEach(compactor::review);
   }
 
   void hurry() {
-    hurried.set(true);
+    hurried.release();
   }
 
-  private void uploadIfDue() {
-    boolean awaited = hurried.getAndSet(false);
-    if (awaited || System.nanoTime() - nextUploadNanos >= 0) {
-      nextUploadNanos = System.nanoTime() + UPLOADS.toNanos();
-      if (writer.upload() && awaited) {
-        recordSegments();
-      }
+  /** All workers upload on the full second, so that a manifest's writer has one round for them. */
+  private void upload() {
+    long period = UPLOADS.toMillis();
+    boolean urgent = take(hurried, Duration.ofMillis(period - System.currentTimeMillis() % period));
+    if (!threads.isShutdown() && writer.upload(urgent) && urgent) {
+      writer.enterUploaded(true);
+    }
+    uploaded.release();
+  }
+
+  private void enterUploaded() {
+    if (take(uploaded, UPLOADS) && !threads.isShutdown()) {
+      writer.enterUploaded(false);
     }
   }
 
-  private synchronized void recordSegments() {
-    writer.reportLasting(
-        (namespace, segments) -> {
-          compactor.review(namespace);
-          compactor.enter(namespace, segments);
+  /** Waits for any permit, and takes all. */
+  private static boolean take(Semaphore signal, Duration patience) {
+    boolean any = Uninterruptibles.tryAcquireUninterruptibly(signal, patience);
+    return signal.drainPermits() > 0 || any;
+  }
+
+  /** Each on a thread of its own, since one that fetches a large index must hold up no other. */
+  private void followMerges() {
+    watched.forEach(
+        (namespace, loader) -> {
+          if (!retirements.isRetired(namespace.id()) && following.add(namespace)) {
+            Thread.startVirtualThread(
+                () -> {
+                  try {
+                    guarded(
+                            () ->
+                                loader.follow(
+                                    namespace.shardsOf(node.rpc().self(), node.membership())))
+                        .run();
+                  } finally {
+                    following.remove(namespace);
+                  }
+                });
+          }
         });
-    writer.deleteReplaced(compactor::record);
   }
 
   /**
@@ -131,8 +164,9 @@ final class Upkeep implements AutoCloseable {
     namespaces.remove(namespace);
     local.erase(namespace);
     runs.erase(namespace);
-    writer.awaitOpenUpload();
-    compactor.forget(namespace);
+    watched.keySet().removeIf(each -> each.id() == namespace);
+    retirements.awaitWrites(namespace);
+    manifests.forget(namespace);
   }
 
   private void repairIndex() {
@@ -162,16 +196,27 @@ final class Upkeep implements AutoCloseable {
   void expire(Lifetimes lifetimes, Instant ownTime) {
     long now = StoreClock.agreedTime(store, ownTime).toEpochMilli();
     local.expire(lifetimes, now);
-    deleteExpired(store, lifetimes, now, compactor::record);
+    removeExpired(
+        store,
+        lifetimes,
+        now,
+        (namespace, change) -> {
+          if (!retirements.isRetired(namespace)) {
+            var _ = manifests.enter(namespace, change, false);
+          }
+        });
     compactor.purge(lifetimes, now);
   }
 
-  /** Those that are missing already leave their manifest too. */
-  static void deleteExpired(
+  /**
+   * Hands over the changes that take expired files out of their manifests, whose writers then
+   * delete them. Files that are missing or were never named count too.
+   */
+  static void removeExpired(
       ObjectStore store,
       Lifetimes lifetimes,
       long nowMillis,
-      Consumer<ManifestWriter.Change> manifest) {
+      BiConsumer<Long, Manifest.Change> manifest) {
     Map<Long, List<String>> byNamespace =
         AnswerFiles.FOLDERS.stream()
             .flatMap(folder -> store.list(folder).stream())
@@ -180,14 +225,19 @@ final class Upkeep implements AutoCloseable {
             .collect(Collectors.groupingBy(CacheNamespace::ofFile));
     byNamespace.forEach(
         (namespace, listed) -> {
+          Set<String> named = new ManifestVersions(store, namespace).read().files().keySet();
           List<String> expired =
-              Stream.concat(listed.stream(), Manifest.newest(store, namespace).files().stream())
-                  .filter(key -> Manifest.isExpired(key, lifetimes.of(namespace), nowMillis))
+              Stream.concat(listed.stream(), named.stream())
                   .distinct()
+                  .filter(
+                      key ->
+                          Segment.Name.parse(key)
+                              .filter(name -> name.expiry(lifetimes.of(namespace)) <= nowMillis)
+                              .isPresent())
                   .toList();
           if (!expired.isEmpty()) {
-            manifest.accept(new ManifestWriter.Change(namespace, List.of(), expired));
-            store.deleteAll(expired);
+            manifest.accept(
+                namespace, Manifest.Change.of(List.of(), expired, Manifest.SINCE_UNKNOWN));
           }
         });
   }
@@ -210,18 +260,21 @@ final class Upkeep implements AutoCloseable {
   @Override
   public void close() {
     compactor.close();
+    manifests.close();
     threads.shutdown();
     local.values.completeAll();
     Thread last =
         Thread.startVirtualThread(
             guarded(
                 () -> {
-                  if (writer.upload()) {
-                    recordSegments();
+                  if (writer.upload(true)) {
+                    writer.enterUploaded(true);
+                    // This one only releases the spool.
+                    var _ = writer.upload(true);
                   }
                 }));
-    for (long before = -1; last.isAlive() && writer.segments() > before; ) {
-      before = writer.segments();
+    for (long before = -1; last.isAlive() && writer.progress() > before; ) {
+      before = writer.progress();
       Uninterruptibles.joinUninterruptibly(last, LAST_UPLOAD);
     }
     if (local.values.spooledBytes() > 0) {

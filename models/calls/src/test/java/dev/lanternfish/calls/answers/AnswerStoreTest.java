@@ -38,6 +38,7 @@ class AnswerStoreTest {
 
   private final Samples samples = new Samples();
   private final WatchedStore store = new WatchedStore();
+  private final DirectManifests manifests = new DirectManifests(store);
   @TempDir private Path root;
 
   @Test
@@ -133,7 +134,7 @@ class AnswerStoreTest {
   void aSegmentsAnswerDoesNotStandInForADamagedReplacementInARun() {
     List<Entry> old = samples.entries(20, 100);
     List<Entry> fresh = inARun(old.stream().map(AnswerStoreTest::replacing).toList());
-    String run = SegmentListing.list(store, "").getFirst().file().key();
+    String run = AnswerFile.list(store, "").getFirst().key();
     byte[] bytes = store.get(run).orElseThrow();
     bytes[(int) Entry.size(fresh) - 1] ^= 1;
     store.replace(run, bytes);
@@ -150,7 +151,7 @@ class AnswerStoreTest {
   void anOlderAnswerDoesNotStandInForAReplacementInAMissingRun() {
     List<Entry> old = samples.entries(20, 100);
     inARun(old.stream().map(AnswerStoreTest::replacing).toList());
-    String run = SegmentListing.list(store, "").getFirst().file().key();
+    String run = AnswerFile.list(store, "").getFirst().key();
     store.addSegment(old);
     store.delete(run);
     try (Worker worker = start("a", LARGE_DISK)) {
@@ -167,7 +168,6 @@ class AnswerStoreTest {
     List<Entry> newer = List.of(replacing(old.getFirst()));
     String segment = fileThatReplaces(old.getFirst());
     byte[] whole = store.get(segment).orElseThrow();
-    Manifest.update(store, NAMESPACE.id(), List.of(segment), List.of(), NOW);
     store.delete(segment);
     try (Worker worker = start("a", LARGE_DISK)) {
       assertThatThrownBy(() -> worker.find(old)).hasMessageContaining(segment);
@@ -190,8 +190,7 @@ class AnswerStoreTest {
     AnswerFiles.record(store, store.list("").stream().map(ObjectStore.Listed::key).toList());
     store.delete(segment);
 
-    assertThat(Manifest.missingFiles(store, NAMESPACE.id()).orElseThrow())
-        .hasMessageContaining(segment);
+    assertThat(manifests.missingFiles().orElseThrow()).hasMessageContaining(segment);
   }
 
   @Test
@@ -204,6 +203,7 @@ class AnswerStoreTest {
       store.delete(segment);
       List<Entry> seenByTheNextLoad = samples.entries(1, 100);
       store.addSegment(seenByTheNextLoad);
+      manifests.enterAll();
       eventually(() -> owner.find(seenByTheNextLoad).equals(seenByTheNextLoad));
 
       assertThat(owner.find(old)).as("replaced answers that were served").isEmpty();
@@ -214,7 +214,7 @@ class AnswerStoreTest {
   @Test
   void aRunThatWasMissingIsUsedOnceItIsRestored() {
     List<Entry> entries = inARun(samples.entries(50, 100));
-    String run = SegmentListing.list(store, "").getFirst().file().key();
+    String run = AnswerFile.list(store, "").getFirst().key();
     byte[] whole = store.get(run).orElseThrow();
     try (Worker worker = start("a", LARGE_DISK)) {
       worker.find(samples.entries(1, 1));
@@ -236,13 +236,14 @@ class AnswerStoreTest {
       eventually(() -> store.stat(manifest).isPresent());
     }
     store.delete(run);
-    assertThatThrownBy(() -> Manifest.verify(store, manifest, NOW)).hasMessageContaining(run);
+    assertThatThrownBy(() -> AnswerFiles.verify(store, store.stat(manifest).orElseThrow()))
+        .hasMessageContaining(run);
   }
 
   @Test
   void aRunThatIsCutOffFailsLookUpsByNameUntilItIsRestored() {
     List<Entry> entries = inARun(samples.entries(50, 100));
-    String run = SegmentListing.list(store, "").getFirst().file().key();
+    String run = AnswerFile.list(store, "").getFirst().key();
     byte[] whole = store.get(run).orElseThrow();
     store.replace(run, Arrays.copyOf(whole, whole.length / 2));
     try (Worker worker = start("a", LARGE_DISK)) {
@@ -258,14 +259,7 @@ class AnswerStoreTest {
 
   private static List<Entry> inARun(WatchedStore store, List<Entry> entries) {
     store.addSegment(entries);
-    new RunMerge(
-            store,
-            NAMESPACE.id(),
-            SegmentListing.list(store, ""),
-            NOW,
-            AnswerLifetime.AS_WRITTEN,
-            () -> false)
-        .run(_ -> 0);
+    new DirectManifests(store).merge(AnswerFile.list(store, ""), NOW, AnswerLifetime.AS_WRITTEN);
     return entries;
   }
 
@@ -466,11 +460,11 @@ class AnswerStoreTest {
   void aReplacedAnswerDoesNotStandInForADamagedOneOfTheSameSeries() {
     Entry old = samples.entries(1, 100).getFirst();
     stored(List.of(old, replacing(old)));
-    for (SegmentListing.Listed segment : SegmentListing.list(store, CacheNamespace.ROOT)) {
+    for (AnswerFile segment : AnswerFile.list(store, CacheNamespace.ROOT)) {
       if (segment.name().replaces()) {
-        byte[] bytes = store.get(segment.file().key()).orElseThrow();
+        byte[] bytes = store.get(segment.key()).orElseThrow();
         bytes[bytes.length - 1] ^= 1;
-        store.replace(segment.file().key(), bytes);
+        store.replace(segment.key(), bytes);
       }
     }
 

@@ -23,6 +23,7 @@ class ExpiryTest {
       AnswerLifetime.of(Duration.ofDays(30)).changedTo(Duration.ofDays(1), NOW);
 
   private final WatchedStore store = new WatchedStore();
+  private final DirectManifests manifests = new DirectManifests(store);
   @TempDir private Path folder;
 
   @ParameterizedTest
@@ -43,17 +44,15 @@ class ExpiryTest {
         AnswerLifetime.of(Duration.ofDays(30)).changedTo(Duration.ofDays(365), bought + DAY);
     var lifetimes = new Lifetimes(Map.of(NAMESPACE.id(), raised));
     if (merged) {
-      new RunMerge(store, NAMESPACE.id(), SegmentListing.list(store, ""), NOW, raised, () -> false)
-          .run(_ -> 0);
+      manifests.merge(AnswerFile.list(store, ""), NOW, raised);
       entries = entries.stream().map(each -> each.keptFor(raised)).toList();
     }
 
-    String file = SegmentListing.list(store, "").getFirst().file().key();
-    Manifest.update(store, NAMESPACE.id(), List.of(file), List.of(), NOW);
+    String file = AnswerFile.list(store, "").getFirst().key();
+    manifests.enterAll();
     byte[] content = store.get(file).orElseThrow();
     store.delete(file);
-    assertThat(Manifest.missingFiles(store, NAMESPACE.id()).orElseThrow())
-        .hasMessageContaining(file);
+    assertThat(manifests.missingFiles().orElseThrow()).hasMessageContaining(file);
     store.put(file, content);
 
     try (var worker = new Worker(folder.resolve("worker"), store, 1 << 30)) {
@@ -61,8 +60,8 @@ class ExpiryTest {
       assertThat(worker.find(entries)).hasSize(50);
       Worker.deleteExpired(store, lifetimes, NOW + 367 * DAY);
     }
-    assertThat(Manifest.missingFiles(store, NAMESPACE.id())).isEmpty();
-    assertThat(SegmentListing.list(store, "")).isEmpty();
+    assertThat(manifests.missingFiles()).isEmpty();
+    assertThat(AnswerFile.list(store, "")).isEmpty();
   }
 
   @Test

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.nio.file.Path;
@@ -25,6 +24,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 class ReplacementsTest {
   private final WatchedStore store = new WatchedStore();
+  private final DirectManifests manifests = new DirectManifests(store);
   private final List<Entry> first = new Samples().entries(50, 9);
   @TempDir private Path folder;
 
@@ -53,7 +53,7 @@ class ReplacementsTest {
   }
 
   @Test
-  void replacementsAreRecordedWhileTheirSeriesGrowsAndAfterItIsMerged() {
+  void eachFileOfReplacementsIsRecorded() {
     try (Worker worker = worker()) {
       for (int version : List.of(1, 2)) {
         worker.put(replacements(version));
@@ -61,7 +61,7 @@ class ReplacementsTest {
       }
     }
     assertThat(recorded()).isNotEmpty();
-    assertThat(Manifest.missingFiles(store, NAMESPACE.id())).isEmpty();
+    assertThat(manifests.missingFiles()).isEmpty();
   }
 
   @Test
@@ -123,11 +123,10 @@ class ReplacementsTest {
   }
 
   @Test
-  @KnownBug(value = "Z5200", failure = "Expecting code to raise a throwable")
   void aLostFileOfNewAnswersIsNamedAsOneOfReplacementsIs() {
     try (Worker worker = worker()) {
       worker.put(first);
-      await().atMost(Duration.ofMinutes(1)).until(() -> !store.list(CacheNamespace.ROOT).isEmpty());
+      await().atMost(Duration.ofSeconds(30)).until(() -> !recorded().isEmpty());
       String uploaded = store.list(CacheNamespace.ROOT).getLast().key();
       store.delete(uploaded);
 
@@ -144,7 +143,7 @@ class ReplacementsTest {
             ObjectStore.class,
             (_, method, arguments) -> {
               if (method.getName().equals("putIfAbsent")
-                  && Manifest.isOurs((String) arguments[0])) {
+                  && ManifestFile.isOurs((String) arguments[0])) {
                 throw StoreException.unclear("it is lost before it gets to that", null);
               }
               return method.invoke(store, arguments);
@@ -167,8 +166,8 @@ class ReplacementsTest {
   }
 
   private List<String> recorded() {
-    return Manifest.expectedFiles(store, store.list("").stream().map(file -> file.key()).toList())
-        .orElse(List.of());
+    Manifest manifest = manifests.read(NAMESPACE.id());
+    return manifest.isWritten() ? manifest.files().keySet().asList() : List.of();
   }
 
   private List<Entry> replacements(int version) {

@@ -8,27 +8,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
-import dev.lanternfish.calls.answers.SegmentListing.Listed;
+import dev.lanternfish.calls.answers.Manifest.Change;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.ShardAssignment;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.StoreException;
 import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +37,7 @@ class RunsTest {
 
   private final Samples samples = new Samples();
   private final WatchedStore store = new WatchedStore();
+  private final DirectManifests manifests = new DirectManifests(store);
   @TempDir private Path folder;
 
   @Test
@@ -80,78 +77,19 @@ class RunsTest {
     }
   }
 
-  /**
-   * Three workers take steps in a random order, and any may be killed or lose a request's reply.
-   */
-  @Test
-  void racingAndKilledCompactionsLoseNoAnswerAndReviveNone() {
-    for (int seed = 0; seed < Integer.getInteger("seeds", 8); seed++) {
-      store.list("").forEach(file -> store.delete(file.key()));
-      try (RunCache cache = cache(seed % 2 == 0 ? 0 : 1 << 30)) {
-        race(new Random(seed), cache.of(NAMESPACE));
-      }
-    }
-  }
-
-  private void race(Random random, Runs reader) {
-    Map<CallKey, Entry> newest = new HashMap<>();
-    List<Queue<Runnable>> workers =
-        Stream.<Queue<Runnable>>generate(ArrayDeque::new).limit(3).toList();
-    var policy = new CompactionPolicy(2, Duration.ofDays(1));
-    for (int time = 0; time < 250; time++) {
-      Queue<Runnable> steps = workers.get(random.nextInt(3));
-      int choice = random.nextInt(20);
-      if (choice < 3) {
-        var stored = new Stored(NOW + time, NOW + DAY, time, new byte[time % 7], time % 2 == 0);
-        upload(
-                random
-                    .ints(5, 0, 60)
-                    .mapToObj(i -> Entry.of(new CallKey(i % 6, (long) i << 40, 0, 0), stored))
-                    .toList())
-            .forEach(entry -> newest.put(entry.key(), entry));
-      } else if (choice == 3) {
-        steps.clear();
-      } else if (steps.isEmpty()) {
-        int owners = 1 + random.nextInt(3);
-        List<Listed> inputs = policy.choose(files(), Segment.allShards(), NOW);
-        steps.addAll(
-            new RunMerge(store, NAMESPACE, inputs, NOW, AnswerLifetime.AS_WRITTEN, () -> false)
-                .steps(shard -> shard % owners));
-      } else {
-        step(steps, choice == 4);
-        assertThat(foundInAnyFile(reader, newest.values())).hasSize(newest.size());
-        store.list("").forEach(file -> AnswerFiles.verify(store, file));
-      }
-    }
-    compactAll(NOW);
-    assertThat(store.list("")).as("a run and a manifest").hasSize(2);
-    assertThat(foundInAnyFile(reader, newest.values())).hasSize(newest.size());
-  }
-
-  private void step(Queue<Runnable> steps, boolean losesReplies) {
-    store.losesReplies = losesReplies;
-    try {
-      steps.remove().run();
-    } catch (StoreException e) {
-      assertThat(e.state()).isNotEqualTo(SqlState.DATA_CORRUPTED);
-      steps.clear();
-    }
-    store.losesReplies = false;
-  }
-
   @Test
   void aFlippedBitIsNamedAndCostsAtMostOneAnswerWhichNoOlderOneStandsInFor() {
     List<Entry> old = upload(samples.entries(20, 9));
     compactAll(NOW);
-    List<Listed> before = files();
+    List<AnswerFile> before = files();
     List<Entry> entries =
         upload(
             old.stream()
                 .map(each -> Entry.of(each.key(), new Stored(NOW + 1, NOW + DAY, 2, new byte[5])))
                 .toList());
-    compact(SegmentListing.list(store, CacheNamespace.ROOT), NOW);
+    compact(AnswerFile.list(store, CacheNamespace.ROOT), NOW);
     ObjectStore.Listed run =
-        files().stream().filter(each -> !before.contains(each)).findAny().orElseThrow().file();
+        files().stream().filter(each -> !before.contains(each)).findAny().orElseThrow().listed();
     byte[] sound = store.get(run.key()).orElseThrow();
     for (int at = sound.length - 1; at >= 0; at -= at > sound.length - 10 ? 1 : 29) {
       byte[] damaged = sound.clone();
@@ -168,13 +106,13 @@ class RunsTest {
   @Test
   void aDamagedFileIsNotMergedAway() {
     upload(samples.entries(20, 9));
-    String key = files().getFirst().file().key();
+    String key = files().getFirst().key();
     byte[] bytes = store.get(key).orElseThrow();
     bytes[bytes.length - 1] ^= 1;
     store.replace(key, bytes);
 
     assertThatThrownBy(() -> compactAll(NOW)).hasMessageContaining(key);
-    assertThat(Listed.keys(files())).containsExactly(key);
+    assertThat(AnswerFile.keys(files())).containsExactly(key);
   }
 
   @Test
@@ -203,7 +141,7 @@ class RunsTest {
     }
     Worker.deleteExpired(store, Lifetimes.AS_WRITTEN, NOW + 5 * DAY);
     assertThat(files()).isEmpty();
-    Manifest.verify(store, store.list("").getFirst().key(), NOW + 5 * DAY);
+    assertThat(manifests.missingFiles()).isEmpty();
   }
 
   @Test
@@ -241,18 +179,19 @@ class RunsTest {
   }
 
   private void purge(Lifetimes lifetimes, long nowMillis) throws IOException {
-    try (Worker worker = new Worker(folder.resolve("worker"), store, 1 << 30);
-        LocalAnswers local = new LocalAnswers(folder.resolve("local"), 1 << 20, 1 << 30)) {
-      new Compactor(store, worker.answers.node, local, new Retirements(store))
-          .purge(lifetimes, nowMillis);
+    try (Worker worker = new Worker(folder.resolve("worker"), store, 1 << 30)) {
+      ((DiskAnswers) worker.answers.disk).upkeep.compactor.purge(lifetimes, nowMillis);
     }
+    var versions = new ManifestVersions(store, NAMESPACE);
+    var sweep = versions.sweep();
+    versions.delete(sweep.leftOver(), sweep.manifest().version());
   }
 
   @Test
   void theManifestNamesAMissingRun() {
     upload(samples.entries(10, 9));
     compactAll(NOW);
-    String run = files().getFirst().file().key();
+    String run = files().getFirst().key();
     store.delete(run);
 
     assertThatThrownBy(() -> AnswerFiles.verify(store, store.list("").getFirst()))
@@ -260,10 +199,10 @@ class RunsTest {
   }
 
   @Test
-  void aRunThatIsMergedAwayDuringAListingIsNotMissing() {
-    upload(samples.entries(10, 9));
+  void aRunThatIsMergedAwayDuringAReadIsNotMissing() {
+    List<Entry> entries = upload(samples.entries(10, 9));
     compactAll(NOW);
-    for (int request = 0; request < 3; request++) {
+    for (int request = 0; request < 5; request++) {
       var untilMerge = new AtomicInteger(request);
       ObjectStore racing =
           Reflection.newProxy(
@@ -272,9 +211,17 @@ class RunsTest {
                 if (untilMerge.getAndDecrement() == 0) {
                   compactAll(NOW);
                 }
-                return method.invoke(store, arguments);
+                try {
+                  return method.invoke(store, arguments);
+                } catch (InvocationTargetException e) {
+                  throw e.getCause();
+                }
               });
-      assertThat(RunListing.list(racing, NAMESPACE)).isEqualTo(files());
+
+      try (var cache = new RunCache(racing, new DirectManifests(racing), folder, 0)) {
+        cache.of(NAMESPACE).refresh();
+        assertThat(found(cache.of(NAMESPACE), entries)).isEqualTo(entries);
+      }
       assertThat(untilMerge).hasNegativeValue();
     }
   }
@@ -284,28 +231,36 @@ class RunsTest {
     upload(samples.entries(10, 9, NOW + DAY / 4));
     compactAll(NOW);
     Worker.deleteExpired(store, Lifetimes.AS_WRITTEN, NOW + DAY / 4);
-    assertThat(RunListing.list(store, NAMESPACE)).isEmpty();
+    assertThat(named()).isEmpty();
 
-    upload(samples.entries(10, 9));
+    List<Entry> entries = upload(samples.entries(10, 9));
     compactAll(NOW);
-    store.delete(files().getFirst().file().key());
-    assertThat(RunListing.list(store, NAMESPACE)).singleElement().matches(RunListing::isMissing);
-    Retirements.mark(store, NAMESPACE);
-    assertThat(RunListing.list(store, NAMESPACE)).isEmpty();
+    store.delete(files().getFirst().key());
+    try (RunCache cache = cache(0)) {
+      assertThatThrownBy(() -> found(cache.of(NAMESPACE), entries)).isInstanceOf(MissingRun.class);
+      Retirements.mark(store, NAMESPACE);
+      assertThat(found(cache.of(NAMESPACE), entries)).isEmpty();
+    }
   }
 
   @Test
   void aRunThatIsEnteredLongAfterItWasMergedAwayIsNotMissing() {
+    long since = manifests.read(NAMESPACE).removals();
     upload(samples.entries(10, 9));
     compactAll(NOW);
-    List<String> merged = Listed.keys(files());
+    List<AnswerFile> merged = files();
     compactAll(NOW);
+    var versions = new ManifestVersions(store, NAMESPACE);
+    versions.sweep();
     List<String> others = Stream.iterate(0, n -> n + 1).limit(2000).map(n -> "file " + n).toList();
     Lists.partition(others, 32)
-        .forEach(inputs -> Manifest.update(store, NAMESPACE, List.of(), inputs, NOW));
-    Manifest.update(store, NAMESPACE, merged, List.of(), NOW);
+        .forEach(inputs -> versions.apply(Change.of(List.of(), inputs, since)));
+    assertThat(versions.read().hasRemoved(merged.getFirst().key())).isFalse();
 
-    assertThat(RunListing.list(store, NAMESPACE)).isEqualTo(files());
+    assertThat(manifests.enter(NAMESPACE, Change.of(merged, List.of(), since), false).accepted())
+        .isFalse();
+
+    assertThat(named()).isEqualTo(files());
   }
 
   @Test
@@ -314,63 +269,77 @@ class RunsTest {
     compactAll(NOW);
     store.replace(store.list("").getFirst().key(), new byte[3]);
 
-    assertThat(RunListing.list(store, NAMESPACE)).hasSize(1).isEqualTo(files());
+    assertThat(named()).hasSize(1).isEqualTo(files());
   }
 
+  /** 1.2 billion answers of 110 bytes, in segments of one second at 60,000 calls a second. */
   @Test
-  void aMonthOfSegmentsLeavesFewFilesAndIsSeldomRewritten() {
-    BitSet shards = new BitSet();
-    shards.set(0, ShardAssignment.SHARDS + 1);
-    List<Listed> files = new ArrayList<>();
+  void thirtyNightsLeaveASmallManifestAndAreSeldomRewritten() {
+    long segmentBytes = 60_000 * 110;
+    int segments = 20_000;
+    List<AnswerFile> files = new ArrayList<>();
+    List<AnswerFile> most = List.of();
     long written = 0;
-    for (int series = 0; series < 1500; series++) {
-      var name = new Segment.Name(NOW, NOW + DAY, series, shards);
-      files.add(
-          new Listed(name, new ObjectStore.Listed(CacheNamespace.ROOT, 8 << 20, Instant.EPOCH)));
-      for (List<Listed> due;
-          !(due = CompactionPolicy.DEFAULT.choose(files, shards, NOW)).isEmpty(); ) {
-        long bytes = due.stream().mapToLong(each -> each.file().size()).sum();
-        files.removeAll(due);
-        files.add(
-            new Listed(name, new ObjectStore.Listed(CacheNamespace.RUNS, bytes, Instant.EPOCH)));
+    for (int second = 0; second < segments; second++) {
+      files.add(imagined(CacheNamespace.prefix(NAMESPACE), Segment.allShards(), segmentBytes));
+      for (List<AnswerFile> due; !(due = CompactionPolicy.DEFAULT.choose(files, NOW)).isEmpty(); ) {
+        long bytes = due.stream().mapToLong(AnswerFile::size).sum();
+        files.removeAll(Set.copyOf(due));
+        List<BitSet> ranges = CompactionPolicy.outputs(due);
+        ranges.forEach(
+            range ->
+                files.add(
+                    imagined(CacheNamespace.runPrefix(NAMESPACE), range, bytes / ranges.size())));
         written += bytes;
       }
-      assertThat(files).hasSizeLessThan(20);
+      most = files.size() > most.size() ? List.copyOf(files) : most;
     }
-    assertThat(written).isLessThan(4 * 1500 * (8L << 20));
+    List<String> removed =
+        Stream.iterate(0, n -> n + 1).limit(Manifest.MOST_REMOVED).map(n -> "file " + n).toList();
+    Manifest largest = Manifest.first(List.of(), NOW).with(List.of(Change.of(most, removed, 0)));
+
+    System.out.printf(
+        "%d files, %d bytes, written %.1f times%n",
+        most.size(), ManifestFile.seal(largest).length, (double) written / segments / segmentBytes);
+    assertThat(most).hasSizeLessThan(200);
+    assertThat(most)
+        .filteredOn(file -> file.isRun() && file.name().shards().get(0))
+        .hasSizeLessThan(20);
+    assertThat(ManifestFile.seal(largest).length).isLessThan(32 << 10);
+    assertThat(written).isLessThan(6 * segments * segmentBytes);
+  }
+
+  private static AnswerFile imagined(String folder, BitSet shards, long bytes) {
+    BitSet bits = (BitSet) shards.clone();
+    bits.set(ShardAssignment.SHARDS);
+    var name = new Segment.Name(NOW, NOW + DAY, Segment.newSeries(), bits);
+    return new AnswerFile(folder + name, name, bytes);
+  }
+
+  private List<AnswerFile> named() {
+    return manifests.read(NAMESPACE).files().values().asList();
   }
 
   private List<Entry> upload(List<Entry> entries) {
     return store.addSegment(entries);
   }
 
-  private List<Listed> files() {
-    return SegmentListing.list(store, "");
+  private List<AnswerFile> files() {
+    return AnswerFile.list(store, "");
   }
 
   private void compactAll(long nowMillis) {
     compact(files(), nowMillis);
   }
 
-  private void compact(List<Listed> inputs, long nowMillis) {
-    new RunMerge(store, NAMESPACE, inputs, nowMillis, AnswerLifetime.AS_WRITTEN, () -> false)
-        .run(_ -> 0);
+  private void compact(List<AnswerFile> inputs, long nowMillis) {
+    manifests.merge(inputs, nowMillis, AnswerLifetime.AS_WRITTEN);
   }
 
   private RunCache cache(long diskBytes) {
-    var cache = new RunCache(store, folder, diskBytes);
+    var cache = new RunCache(store, manifests, folder, diskBytes);
     cache.of(NAMESPACE).refresh();
     return cache;
-  }
-
-  private List<Entry> foundInAnyFile(Runs runs, Collection<Entry> entries) {
-    Map<CallKey, Stored> inSegments = new HashMap<>();
-    for (Listed segment : SegmentListing.list(store, CacheNamespace.ROOT)) {
-      Entry.salvage(store.get(segment.file().key()).orElseThrow())
-          .forEach(entry -> inSegments.merge(entry.key(), entry.stored(), Stored::orNewer));
-    }
-    runs.refresh();
-    return found(runs, entries, inSegments);
   }
 
   private static List<Entry> found(Runs runs, List<Entry> entries) {

@@ -2,12 +2,16 @@ package dev.lanternfish.calls.answers;
 
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NOW;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import dev.lanternfish.calls.answers.LocalAnswers.Found;
+import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.nio.ByteBuffer;
@@ -18,6 +22,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -34,6 +39,7 @@ class SegmentTest {
 
   private final Samples samples = new Samples();
   private final WatchedStore store = new WatchedStore();
+  private final DirectManifests manifests = new DirectManifests(store);
   private LocalAnswers first;
   private LocalAnswers second;
   private SegmentWriter writer;
@@ -43,8 +49,8 @@ class SegmentTest {
   void open(@TempDir Path directory) throws Exception {
     first = new LocalAnswers(directory.resolve("first"), 4 << 20, 1 << 30);
     second = new LocalAnswers(directory.resolve("second"), 4 << 20, 1 << 30);
-    runs = new RunCache(store, directory, 1 << 30);
-    writer = new SegmentWriter(store, first, _ -> false, _ -> {});
+    runs = new RunCache(store, manifests, directory, 1 << 30);
+    writer = new SegmentWriter(store, first, manifests, new Retirements(store));
   }
 
   @AfterEach
@@ -75,12 +81,10 @@ class SegmentTest {
   @Test
   void aSmallSegmentTakesOneReadToIndexAndOneToRestore() {
     List<Entry> entries = upload(samples.entries(500, 20));
-    var listing = new SegmentListing(store, NAMESPACE);
-    long series = listing.refresh().getFirst().name().series();
+    long series = runs.of(NAMESPACE).refresh().segments().getFirst().name().series();
 
     load(second, Segment.allShards());
-    new SeriesReader(store, second, NAMESPACE, listing)
-        .read(series, Set.of(entries.getFirst().key()));
+    new SeriesReader(store, second, NAMESPACE, runs).read(series, Set.of(entries.getFirst().key()));
 
     assertThat(store.reads).hasValue(2);
     assertThat(second.get(NAMESPACE, entries.stream().map(Entry::key).toList()))
@@ -91,13 +95,11 @@ class SegmentTest {
   void readingThroughStopsAtTheSegmentThatHasTheAnswer() {
     Entry early = upload(samples.entries(2000, 1)).getFirst();
     IntStream.range(0, 10).forEach(_ -> upload(samples.entries(2000, 1)));
-    var listing = new SegmentListing(store, NAMESPACE);
-    long series = listing.refresh().getFirst().name().series();
+    long series = runs.of(NAMESPACE).refresh().segments().getFirst().name().series();
     load(second, Segment.allShards());
     store.reads.set(0);
 
-    assertThat(
-            new SeriesReader(store, second, NAMESPACE, listing).read(series, Set.of(early.key())))
+    assertThat(new SeriesReader(store, second, NAMESPACE, runs).read(series, Set.of(early.key())))
         .containsOnlyKeys(early.key());
     assertThat(store.reads).hasValue(1);
   }
@@ -129,9 +131,9 @@ class SegmentTest {
     try (ObjectStore files = new DirectoryStore(directory)) {
       files.put(CacheNamespace.prefix(NAMESPACE) + name, new byte[1]);
 
-      assertThat(SegmentListing.list(files, CacheNamespace.ROOT))
+      assertThat(AnswerFile.list(files, CacheNamespace.ROOT))
           .singleElement()
-          .returns(name, SegmentListing.Listed::name);
+          .returns(name, AnswerFile::name);
     }
   }
 
@@ -144,19 +146,68 @@ class SegmentTest {
   @Test
   void anAnswerIsFoundAfterItsSegmentWasMergedAway() {
     Entry early = upload(samples.entries(1, 100)).getFirst();
-    var listing = new SegmentListing(store, NAMESPACE);
-    long series = listing.refresh().getFirst().name().series();
-    List<Entry> entries = new ArrayList<>();
-    for (int i = 0; i < 250; i++) {
-      entries.addAll(upload(samples.entries(2, 100)));
-    }
-
-    assertThat(store.list(CacheNamespace.ROOT)).hasSizeLessThanOrEqualTo(20);
-    assertThat(
-            new SeriesReader(store, second, NAMESPACE, listing).read(series, Set.of(early.key())))
-        .containsOnlyKeys(early.key());
+    long series = runs.of(NAMESPACE).refresh().segments().getFirst().name().series();
     load(second, Segment.allShards());
-    assertThat(known(second, entries)).isEqualTo(entries);
+    manifests.merge(AnswerFile.list(store, ""), NOW, AnswerLifetime.AS_WRITTEN);
+
+    assertThat(store.list(CacheNamespace.ROOT)).isEmpty();
+    assertThat(new SeriesReader(store, second, NAMESPACE, runs).read(series, Set.of(early.key())))
+        .containsOnlyKeys(early.key());
+  }
+
+  @Test
+  void anAnswerThatItsBuyerPassedOnIsFoundAfterItLeftTheDisk() {
+    List<Entry> entries = upload(samples.entries(1, 100));
+    long spoolsSeries = first.values.spools().getFirst().series();
+    second.copy(NAMESPACE, spoolsSeries, entries);
+    second.values.evictIf(_ -> true);
+
+    CallKey key = entries.getFirst().key();
+    assertThat(new SeriesReader(store, second, NAMESPACE, runs).read(spoolsSeries, Set.of(key)))
+        .containsOnlyKeys(key);
+  }
+
+  @Test
+  void aBuyerReadsOnlyItsOwnAnswersOfAPooledSegment() {
+    var byBuyer =
+        samples.entries(40_000, 100).stream().collect(groupingBy(each -> each.shard() % 8));
+    store.put("segment", Segment.encodeGroups(List.copyOf(byBuyer.values())));
+    List<Entry> own = byBuyer.get(3);
+    var reader = new SegmentReader(store, store.stat("segment").orElseThrow());
+    store.reads.set(0);
+
+    List<Entry> read = new ArrayList<>();
+    reader.entries(Entry.shardsOf(own), read::addAll);
+
+    assertThat(Lists.transform(read, Entry::key))
+        .hasSameSizeAs(own)
+        .containsAll(Lists.transform(own, Entry::key));
+    assertThat(store.reads).hasValue(1);
+  }
+
+  /** An owner that has indexed a run's segments opens the run only once it forgets those. */
+  @Test
+  void anOwnerFollowsMergesOfWhatItHasIndexedWithoutARead() {
+    var loader = new SegmentLoader(store, first, runs, NAMESPACE);
+    Runs files = runs.of(NAMESPACE);
+    List<Entry> before = upload(samples.entries(50, 9));
+    manifests.merge(AnswerFile.list(store, ""), NOW, AnswerLifetime.AS_WRITTEN);
+    files.refresh();
+    files.warm(Segment.allShards());
+    Entry bought = upload(samples.entries(50, 9)).getFirst();
+    manifests.merge(AnswerFile.list(store, CacheNamespace.ROOT), NOW, AnswerLifetime.AS_WRITTEN);
+    store.reads.set(0);
+
+    loader.follow(Segment.allShards());
+
+    assertThat(files.all()).hasSize(2);
+    assertThat(files.find(bought.key(), Long.MIN_VALUE)).isNull();
+    assertThat(known(first, List.of(bought))).hasSize(1);
+    assertThat(store.reads).hasValue(0);
+
+    manifests.merge(AnswerFile.list(store, ""), NOW, AnswerLifetime.AS_WRITTEN);
+    loader.follow(Segment.allShards());
+    assertThat(files.read(Set.of(before.getFirst().key()), Map.of())).hasSize(1);
   }
 
   @Test
@@ -171,16 +222,19 @@ class SegmentTest {
     assertThat(known(first, sooner)).isEmpty();
     assertThat(known(first, later)).isEqualTo(later);
     assertThat(store.list(CacheNamespace.ROOT)).hasSize(1);
-    writer.upload();
+    writer.upload(false);
     first.expire(Lifetimes.AS_WRITTEN, NOW + 2 * DAY);
     assertThat(first.namespaces()).isEmpty();
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {1, 2})
+  @ValueSource(ints = {1, 2, 3})
   void aFlippedBitCostsAtMostTheAnswerThatItHits(int version) {
     List<Entry> entries = samples.entries(300, 37);
-    byte[] sound = version == 1 ? versionOne(entries) : Segment.encode(entries);
+    byte[] sound =
+        version == 1
+            ? versionOne(entries)
+            : Segment.encodeGroups(Lists.partition(entries, version == 2 ? 300 : 70));
     assertThat(readable(sound, entries)).isEqualTo(300);
     Random random = new Random(2);
     for (int round = 0; round < 500; round++) {
@@ -243,8 +297,7 @@ class SegmentTest {
         .forEach(file -> store.unreadableKey = file.key());
     store.refusesReads = true;
     store.reads.set(0);
-    var loader =
-        new SegmentLoader(store, second, runs, NAMESPACE, new SegmentListing(store, NAMESPACE));
+    var loader = new SegmentLoader(store, second, runs, NAMESPACE);
     var told = new CompletableFuture<Void>();
 
     var load = loader.load(Segment.allShards(), () -> told.complete(null));
@@ -273,15 +326,13 @@ class SegmentTest {
   }
 
   private void load(LocalAnswers local, BitSet shards) {
-    new SegmentLoader(store, local, runs, NAMESPACE, new SegmentListing(store, NAMESPACE))
-        .load(shards)
-        .join();
+    new SegmentLoader(store, local, runs, NAMESPACE).load(shards).join();
   }
 
   private List<Entry> upload(List<Entry> entries) {
     writer.add(NAMESPACE, entries);
-    assertThat(writer.upload()).isTrue();
-    writer.deleteReplaced(_ -> {});
+    assertThat(writer.upload(false)).isTrue();
+    writer.enterUploaded(false);
     return entries;
   }
 

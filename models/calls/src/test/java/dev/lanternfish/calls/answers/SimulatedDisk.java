@@ -7,13 +7,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.google.common.collect.ImmutableList;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Loop;
-import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -36,6 +37,8 @@ public final class SimulatedDisk implements AnswerDisk {
   /** What all workers' disks share. Keys differ between namespaces, so one map serves them all. */
   public static final class Store {
     private final ObjectStore files = new InMemoryStore();
+    private final ManifestVersions manifest =
+        new ManifestVersions(files, 0, InstantSource.fixed(Instant.EPOCH), 16);
     private final Map<String, List<Entry>> decoded = new HashMap<>();
 
     /** The newest of all that was ever uploaded. */
@@ -54,10 +57,10 @@ public final class SimulatedDisk implements AnswerDisk {
     /** Reads the files, and checks that compaction has neither lost nor revived an answer. */
     private Map<CallKey, Stored> read(BitSet shards, long nowMillis) {
       Map<CallKey, Stored> found = new HashMap<>();
-      List<SegmentListing.Listed> listed = SegmentListing.list(files, "");
-      decoded.keySet().retainAll(new HashSet<>(SegmentListing.Listed.keys(listed)));
-      for (SegmentListing.Listed each : listed) {
-        for (Entry entry : decoded.computeIfAbsent(each.file().key(), _ -> decode(each.file()))) {
+      List<AnswerFile> listed = manifest.read().files().values().asList();
+      decoded.keySet().retainAll(new HashSet<>(AnswerFile.keys(listed)));
+      for (AnswerFile each : listed) {
+        for (Entry entry : decoded.computeIfAbsent(each.key(), _ -> decode(each.listed()))) {
           if (shards.get(entry.key().shard())) {
             keep(found, entry.key(), entry.stored());
           }
@@ -104,7 +107,13 @@ public final class SimulatedDisk implements AnswerDisk {
       spooled.forEach(entry -> keep(store.answers, entry.key(), entry.stored()));
       if (!spooled.isEmpty()) {
         var name = Segment.Name.of(fileTime(), Segment.newSeries(), spooled);
-        store.files.put(CacheNamespace.prefix(0) + name, Segment.encode(spooled));
+        var file = Map.entry(CacheNamespace.prefix(0) + name, Segment.encode(spooled));
+        store.files.put(file.getKey(), file.getValue());
+        store.manifest.apply(
+            new Manifest.Change(
+                Map.of(file.getKey(), (long) file.getValue().length),
+                List.of(),
+                Manifest.SINCE_UNKNOWN));
         if (compaction.isEmpty()) {
           startCompaction();
         }
@@ -125,11 +134,12 @@ public final class SimulatedDisk implements AnswerDisk {
 
   private void startCompaction() {
     long now = fileTime();
-    var inputs = EAGER.choose(SegmentListing.list(store.files, ""), Segment.allShards(), now);
+    Manifest manifest = store.manifest.read();
+    var inputs = EAGER.choose(manifest.files().values(), now);
     if (!inputs.isEmpty()) {
-      compaction.addAll(
-          new RunMerge(store.files, 0, inputs, now, AnswerLifetime.AS_WRITTEN, () -> false)
-              .steps(shard -> shard * 2 / ShardAssignment.SHARDS));
+      var merge = new RunMerge(store.files, 0, inputs, now, AnswerLifetime.AS_WRITTEN, () -> false);
+      compaction.addAll(merge.steps(CompactionPolicy.outputs(inputs), new Shelf(null)));
+      compaction.add(() -> store.manifest.apply(merge.change(manifest.removals())));
     }
   }
 

@@ -1,57 +1,75 @@
 package dev.lanternfish.calls.answers;
 
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
-import static dev.lanternfish.calls.answers.Samples.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
-import dev.lanternfish.calls.answers.SegmentListing.Listed;
-import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** What the upkeep of stored answers asks of the store. */
 class StoreRequestsTest {
-  /** With this disk, {@link #finishASeries} fills a spool file. */
-  private static final long DISK_BYTES = 4 << 20;
+  private static final long DISK_BYTES = 1 << 30;
 
   private record Request(String sender, String method) {}
 
   private final Samples samples = new Samples();
   private final WatchedStore store = new WatchedStore();
+  private final DirectManifests manifests = new DirectManifests(store);
   private final Queue<Request> requests = new ConcurrentLinkedQueue<>();
   @TempDir private Path root;
 
   @Test
   void lookingForMissingFilesTakesNoRequestForEachFile() {
     samples.entries(100, 10).forEach(entry -> store.addSegment(List.of(entry)));
-    Manifest.update(store, NAMESPACE.id(), segments(), List.of(), NOW);
+    manifests.enterAll();
 
-    assertThat(Manifest.missingFiles(seenBy("a"), NAMESPACE.id())).isEmpty();
+    assertThat(new DirectManifests(seenBy("a")).missingFiles()).isEmpty();
 
     assertThat(requests).hasSizeLessThan(5);
   }
 
   @Test
-  void aWorkerDoesNotKeepCheckingWhileOthersCompact() {
-    try (var cache = new RunCache(seenBy("a"), root, DISK_BYTES)) {
-      addRun();
-      cache.of(NAMESPACE.id()).refresh();
-      addRun();
-      cache.lookForMissingFiles();
+  void manyBuyersShareTheirUploadsAndNoneReadsThemBack() {
+    List<Worker> workers = IntStream.range(0, 12).mapToObj(n -> start("w" + n)).toList();
+    try {
+      Worker.formCluster(workers);
+      workers.parallelStream().forEach(worker -> worker.find(worker.own(samples(200))));
       requests.clear();
 
-      cache.lookForMissingFiles();
+      long began = System.nanoTime();
+      for (int round = 0; round < 3; round++) {
+        workers.forEach(worker -> worker.put(worker.own(samples(200))));
+        workers.stream().map(Worker::uploaded).toList().forEach(CompletableFuture::join);
+      }
+      long rounds = 2 * Duration.ofNanos(System.nanoTime() - began).toSeconds() + 2;
+      assertThat(count("put")).isBetween(3L, rounds);
+      assertThat(count("putIfAbsent")).isBetween(3L, rounds);
 
-      assertThat(requests).isEmpty();
+      // Each of them loads again after a change of owners.
+      store.reads.set(0);
+      workers.forEach(Worker::loadAgain);
+      assertThat(store.reads).hasValue(0);
+    } finally {
+      workers.parallelStream().forEach(Worker::close);
     }
+  }
+
+  private synchronized List<Entry> samples(int count) {
+    return samples.entries(count, 10);
+  }
+
+  private long count(String method) {
+    return requests.stream().filter(each -> each.method().equals(method)).count();
   }
 
   @Test
@@ -59,8 +77,8 @@ class StoreRequestsTest {
     try (Worker a = start("a");
         Worker b = start("b")) {
       a.meet(b);
-      finishASeries(a);
-      finishASeries(b);
+      buyMany(a);
+      buyMany(b);
 
       awaitManifestOf(2);
       assertThat(requests.stream().filter(each -> each.method().equals("putIfAbsent")).distinct())
@@ -75,15 +93,16 @@ class StoreRequestsTest {
         Worker leader = start("c")) {
       a.meet(b);
       a.cutFrom(b, leader);
-      finishASeries(a);
-      finishASeries(b);
+      buyMany(a);
+      buyMany(b);
 
       awaitManifestOf(2);
     }
   }
 
-  private void finishASeries(Worker worker) {
-    worker.put(samples.entries(1, 300_000));
+  /** So many that it uploads them by itself. */
+  private void buyMany(Worker worker) {
+    worker.put(samples.entries(1, 1_100_000));
   }
 
   private void awaitManifestOf(int count) {
@@ -91,22 +110,16 @@ class StoreRequestsTest {
         .atMost(Duration.ofMinutes(1))
         .untilAsserted(
             () -> {
-              List<String> keys = store.list("").stream().map(ObjectStore.Listed::key).toList();
-              assertThat(Manifest.expectedFiles(store, keys).orElse(List.of()))
+              Manifest manifest = manifests.read(NAMESPACE.id());
+              assertThat(manifest.isWritten()).isTrue();
+              assertThat(manifest.files().keySet())
                   .hasSizeGreaterThanOrEqualTo(count)
                   .containsExactlyInAnyOrderElementsOf(segments());
             });
   }
 
-  private void addRun() {
-    store.addSegment(samples.entries(1, 10));
-    List<Listed> inputs = SegmentListing.list(store, CacheNamespace.ROOT);
-    new RunMerge(store, NAMESPACE.id(), inputs, NOW, AnswerLifetime.AS_WRITTEN, () -> false)
-        .run(_ -> 0);
-  }
-
   private List<String> segments() {
-    return Listed.keys(SegmentListing.list(store, CacheNamespace.ROOT));
+    return AnswerFile.keys(AnswerFile.list(store, CacheNamespace.ROOT));
   }
 
   private Worker start(String name) {

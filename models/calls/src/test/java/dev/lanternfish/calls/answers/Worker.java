@@ -99,6 +99,37 @@ final class Worker implements Membership, AutoCloseable {
     other.others.add(self());
   }
 
+  /** They then divide the shards among them, and know no other worker. */
+  static void formCluster(List<Worker> workers) {
+    List<Member> members = workers.stream().map(Worker::self).toList();
+    var deal = new ShardAssignment(members.stream().map(Member::peer).toList());
+    for (Worker worker : workers) {
+      worker.others.retainAll(members);
+      members.stream()
+          .filter(each -> !each.equals(worker.self()) && !worker.others.contains(each))
+          .forEach(worker.others::add);
+      worker.assignment = deal;
+    }
+    workers.forEach(
+        worker -> worker.loop.submit(worker.answers::assignmentsChanged).syncUninterruptibly());
+  }
+
+  List<Entry> own(List<Entry> entries) {
+    return entries.stream()
+        .filter(each -> assignment.owner(each.shard()).equals(rpc.self()))
+        .toList();
+  }
+
+  /** Completes once the manifest names all its answers. */
+  CompletableFuture<Void> uploaded() {
+    return CompletableFuture.completedFuture(NAMESPACE)
+        .thenComposeAsync(_ -> answers.uploaded(), loop);
+  }
+
+  void loadAgain() {
+    answers.disk.open(NAMESPACE, _ -> {}).load(assignment.shardsOf(rpc.self())).join();
+  }
+
   void assignAllTo(Peer owner) {
     assignment = new ShardAssignment(List.of(owner));
     loop.submit(answers::assignmentsChanged).syncUninterruptibly();
@@ -167,12 +198,8 @@ final class Worker implements Membership, AutoCloseable {
   }
 
   static void deleteExpired(ObjectStore store, Lifetimes lifetimes, long now) {
-    Upkeep.deleteExpired(
-        store,
-        lifetimes,
-        now,
-        change ->
-            Manifest.update(store, change.namespace(), change.added(), change.removed(), now));
+    Upkeep.removeExpired(
+        store, lifetimes, now, (id, change) -> new ManifestVersions(store, id).apply(change));
   }
 
   boolean isImpaired() {
