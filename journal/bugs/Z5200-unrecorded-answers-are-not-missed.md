@@ -1,5 +1,5 @@
 # Z5200. A file of new answers that is lost before it is recorded goes unnoticed
-Status: open
+Status: fixed
 Found by: a reviewer (a model), on the promises of 0.5.0
 Test: `ReplacementsTest.aLostFileOfNewAnswersIsNamedAsOneOfReplacementsIs`
 
@@ -8,4 +8,4 @@ Until then nothing names it. If the store loses it, `verify` passes, and its ans
 
 The manual of 0.5.0 excused this as a limit of the promise, and no bug was filed. The promise has its wording back.
 
-**No fix was tried.** Recording every segment at once, as is done for replacements, would write a version of the manifest every second or so. The manifest needs a new design for that.
+**The fix.** The manifest [now names every segment](../answers-without-listings.md), and an answer keeps its replica until it does. The test waits for that, where it waited only for the upload: a file that is lost sooner is either uploaded again or named as missing.

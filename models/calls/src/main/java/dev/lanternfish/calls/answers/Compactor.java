@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.answers;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
@@ -46,6 +49,8 @@ final class Compactor {
   /** For each namespace. Large merges leave one place to segments, which a new owner must index. */
   private static final int MERGES_AT_ONCE = 4;
 
+  private static final int NEGLECTED_SEGMENTS = 128;
+
   /** The call fails sooner if its worker is lost. The reply has the inputs that are unreadable. */
   private static final Method<Order, String[]> MERGE =
       new Method<>("answers.merge", Order.class, String[].class, Duration.ofHours(1));
@@ -90,7 +95,10 @@ final class Compactor {
     this.manifests = manifests;
     this.retirements = retirements;
     this.scratch = scratch;
-    node.rpc().handleBlocking(MERGE, (_, order) -> carryOut(order));
+    // A virtual thread that computes for so long would hold up those that read for look-ups.
+    Executor ownThread = Thread.ofPlatform().name("answers-merge").daemon()::start;
+    node.rpc()
+        .handle(MERGE, (_, order) -> CompletableFuture.supplyAsync(() -> carryOut(order), ownThread));
   }
 
   /** Does what is due for each manifest that is written here. One thread calls it. */
@@ -116,6 +124,13 @@ final class Compactor {
       writer.versions.lastSeen().ifPresent(manifest -> handOut(namespace, writer, manifest));
     } else {
       writer.leaveOffice();
+      // A writer that is cut off from the store leaves its deputy to enter every segment.
+      writer
+          .versions
+          .lastSeen()
+          .filter(manifest -> writer.isBusy() && manifest.segments().size() > NEGLECTED_SEGMENTS)
+          .filter(_ -> manifests.isDeputyOf(namespace))
+          .ifPresent(manifest -> handOut(namespace, writer, manifest));
     }
     writer.deleteWhatIsDue();
   }

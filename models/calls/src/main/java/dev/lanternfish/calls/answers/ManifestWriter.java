@@ -74,13 +74,13 @@ final class ManifestWriter {
   private final Retirements retirements;
   private final Semaphore hurried = new Semaphore(0);
   private final Queue<Removed> toDelete = new ConcurrentLinkedQueue<>();
-  private final AtomicBoolean mayLag = new AtomicBoolean();
   private final Object sweeping = new Object();
 
   private List<Waiting> waiting = new ArrayList<>();
   private long pooledBytes;
   private boolean running;
   private boolean wasAway;
+  private volatile boolean mayLag;
   private volatile long roundBeganNanos = System.nanoTime() - GRACE.toNanos();
   private volatile long nextSweepNanos = System.nanoTime();
   private Set<String> reportedMissing = Set.of();
@@ -160,8 +160,13 @@ final class ManifestWriter {
     return running;
   }
 
+  /** Whether it has just had a round. */
+  boolean isBusy() {
+    return System.nanoTime() - roundBeganNanos < STILL_NEWEST.toNanos();
+  }
+
   private void write(List<Waiting> group) {
-    boolean follows = System.nanoTime() - roundBeganNanos < STILL_NEWEST.toNanos();
+    boolean follows = isBusy();
     roundBeganNanos = System.nanoTime();
     long since = versions.lastSeen().map(Manifest::removals).orElse(Manifest.SINCE_UNKNOWN);
     var pool = new Pool(namespace, Lists.transform(group, Waiting::answers));
@@ -207,8 +212,9 @@ final class ManifestWriter {
       wasAway = false;
       nextSweepNanos = System.nanoTime();
     }
-    if (sweepIfDue().isEmpty() && mayLag.getAndSet(false)) {
+    if (sweepIfDue().isEmpty() && mayLag) {
       var _ = versions.read();
+      mayLag = false;
     }
   }
 
@@ -218,7 +224,7 @@ final class ManifestWriter {
 
   /** A worker that could not reach this one may have written a version. */
   void lookAgain() {
-    mayLag.set(true);
+    mayLag = true;
   }
 
   /** Returns the manifest if this call has swept. */

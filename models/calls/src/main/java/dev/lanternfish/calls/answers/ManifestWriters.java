@@ -116,6 +116,11 @@ final class ManifestWriters implements Manifests {
     return candidates(namespace).getFirst().equals(rpc.self());
   }
 
+  boolean isDeputyOf(long namespace) {
+    List<Peer> candidates = candidates(namespace);
+    return candidates.size() > 2 && candidates.get(1).equals(rpc.self());
+  }
+
   /** The writer, its deputy, and this worker. One that is stopping has no network any more. */
   private List<Peer> candidates(long namespace) {
     Stream<Peer> workers =

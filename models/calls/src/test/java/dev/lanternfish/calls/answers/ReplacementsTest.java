@@ -1,5 +1,9 @@
 package dev.lanternfish.calls.answers;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.lanternfish.store.Sealed;
+import org.junit.jupiter.params.ParameterizedTest;
+
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
@@ -50,6 +54,32 @@ class ReplacementsTest {
     try (Worker worker = worker()) {
       assertThatThrownBy(() -> worker.find(first)).hasMessageContaining(lost);
     }
+  }
+
+  /** It lacked the newest segments and every size, and it may name a file that is missing. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aManifestOfFormat4LosesNoNameAndGainsTheRest(boolean upgradedBeforeItsUse) {
+    String named = uploadUnmarked(first, 1);
+    String merged = uploadUnmarked(first, 2);
+    String unnamed = uploadUnmarked(replacements(1), 3);
+    store.addSegment(first.subList(0, 1));
+    String lost = AnswerFile.list(store, "").getFirst().key();
+    store.delete(lost);
+    var old = new ManifestFile(List.of(named, lost), List.of(Manifest.hash(merged)), true, null);
+    store.put(ManifestFile.key(NAMESPACE.id(), 41), Sealed.write(old));
+
+    if (upgradedBeforeItsUse) {
+      AnswerFiles.recordEarlierFormats(store);
+      assertThat(recorded()).isNotEmpty();
+    }
+    try (Worker worker = worker()) {
+      assertThat(worker.find(replacements(1))).hasSameSizeAs(first);
+      await().until(() -> !recorded().isEmpty());
+    }
+
+    assertThat(recorded()).containsExactlyInAnyOrder(named, lost, unnamed);
+    assertThat(manifests.missingFiles().orElseThrow()).hasMessageContaining(lost);
   }
 
   @Test

@@ -17,6 +17,9 @@ public final class Upgrade {
   /** This key stands until a coordinator has taken the last steps, which need to bind SQL. */
   public static final String UNFINISHED = "upgrade/unfinished";
 
+  /** This one stands until each namespace of answers has a manifest that names all its files. */
+  public static final String UNNAMED_ANSWERS = "upgrade/unnamed-answers";
+
   private static final List<Migration> TO_FORMAT_2 =
       List.of(Retention::upgrade, ModelUpgrade::changeOf);
 
@@ -35,7 +38,7 @@ public final class Upgrade {
           _ -> Change.NONE.put(UNFINISHED, true));
 
   private static final List<Migration> TO_FORMAT_5 =
-      List.of(SharingUpgrade::changeOf, LakeUpgrade::changeOf, RandomAnswersUpgrade::changeOf);
+      List.of(SharingUpgrade::changeOf, LakeUpgrade::changeOf, RandomAnswersUpgrade::changeOf, _ -> Change.NONE.put(UNNAMED_ANSWERS, true));
 
   public static final Migration STEPS =
       Migration.of(

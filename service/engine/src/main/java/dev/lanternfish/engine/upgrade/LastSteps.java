@@ -25,6 +25,19 @@ public final class LastSteps {
 
   /** Call it before anything is collected. */
   public void take() {
+    completeDefinitions();
+    nameAnswers();
+  }
+
+  /** Workers do not wait for this: they make a manifest from a listing where it lacks files. */
+  private void nameAnswers() {
+    if (services.catalog().cached().contains(Upgrade.UNNAMED_ANSWERS)) {
+      AnswerFiles.recordEarlierFormats(services.storage().store());
+      services.catalog().commit(_ -> Change.NONE.delete(Upgrade.UNNAMED_ANSWERS));
+    }
+  }
+
+  private void completeDefinitions() {
     if (!isUnfinished()) {
       return;
     }
@@ -32,7 +45,6 @@ public final class LastSteps {
     done &= OldJobs.noteTheirDrops(services);
     done &= OldDefinitions.complete(services);
     done &= services.tables().listOldColumns();
-    AnswerFiles.recordEarlierFormats(services.storage().store());
     if (done) {
       services.catalog().commit(_ -> Change.NONE.delete(Upgrade.UNFINISHED));
     }
