@@ -1,8 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Lists;
@@ -26,7 +23,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -98,7 +97,8 @@ final class Compactor {
     // A virtual thread that computes for so long would hold up those that read for look-ups.
     Executor ownThread = Thread.ofPlatform().name("answers-merge").daemon()::start;
     node.rpc()
-        .handle(MERGE, (_, order) -> CompletableFuture.supplyAsync(() -> carryOut(order), ownThread));
+        .handle(
+            MERGE, (_, order) -> CompletableFuture.supplyAsync(() -> carryOut(order), ownThread));
   }
 
   /** Does what is due for each manifest that is written here. One thread calls it. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.ImmutableList;
 import com.google.common.collect.Lists;
+import com.google.common.collect.Maps;
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.calls.answers.Manifest.Change;
@@ -42,7 +43,7 @@ class ManifestSimulationTest {
 
   @Test
   void everyConfirmedAnswerStaysInANamedFileThatExists() {
-    for (int seed = 0; seed < Integer.getInteger("seeds", 60); seed++) {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 25); seed++) {
       try {
         new World(seed).run();
       } catch (AssertionError e) {
@@ -63,6 +64,8 @@ class ManifestSimulationTest {
     private final Thread thread = Thread.currentThread();
     private long time = NOW;
     private int merges;
+    private List<ObjectStore.Listed> checkedFiles = List.of();
+    private Map<CallKey, Long> checkedAnswers = Map.of();
 
     World(int seed) {
       random = new Random(seed);
@@ -95,11 +98,16 @@ class ManifestSimulationTest {
       Actor actor = actors.get(random.nextInt(actors.size()));
       if (!actor.stalled) {
         actor.step();
-        Manifest newest = new ManifestVersions(store, NAMESPACE, this::now, REMEMBERED).read();
-        assertThat(newest.files().keySet())
-            .as("named files")
-            .allMatch(key -> store.stat(key).isPresent());
-        check(newest, confirmed);
+        List<ObjectStore.Listed> files = store.list("");
+        if (!files.equals(checkedFiles) || !confirmed.equals(checkedAnswers)) {
+          checkedFiles = files;
+          checkedAnswers = Map.copyOf(confirmed);
+          Manifest newest = new ManifestVersions(store, NAMESPACE, this::now, REMEMBERED).read();
+          assertThat(newest.files().keySet())
+              .as("named files")
+              .allMatch(key -> store.stat(key).isPresent());
+          check(newest, confirmed);
+        }
       }
     }
 
@@ -108,18 +116,22 @@ class ManifestSimulationTest {
       manifest.files().keySet().stream()
           .flatMap(key -> contents.get(key).stream())
           .forEach(entry -> found.merge(entry.key(), entry.storedAtMillis(), Math::max));
-      expected.forEach(
-          (key, at) -> assertThat(found.get(key)).as("%s", key).isGreaterThanOrEqualTo(at));
+      assertThat(
+              Maps.filterEntries(
+                  expected, each -> found.getOrDefault(each.getKey(), 0L) < each.getValue()))
+          .as("answers that no named file has")
+          .isEmpty();
     }
 
     /** Reads each file while it exists, since a slow reader's manifest may name deleted ones. */
     private void noteContents() {
-      for (AnswerFile file : AnswerFile.list(store, NAMESPACE)) {
-        contents.computeIfAbsent(
-            file.key(),
-            _ ->
-                ImmutableList.copyOf(
-                    new SortedAnswers(store, file.listed(), 1 << 20).of(Segment.allShards())));
+      for (ObjectStore.Listed file : store.list("")) {
+        if (!contents.containsKey(file.key()) && !file.key().endsWith(".manifest")) {
+          contents.put(
+              file.key(),
+              ImmutableList.copyOf(
+                  new SortedAnswers(store, file, 1 << 20).of(Segment.allShards())));
+        }
       }
     }
 

@@ -1,9 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.lanternfish.store.Sealed;
-import org.junit.jupiter.params.ParameterizedTest;
-
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NAMESPACE;
 import static dev.lanternfish.calls.answers.Samples.NOW;
@@ -13,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.reflect.Reflection;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +22,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ReplacementsTest {
   private final WatchedStore store = new WatchedStore();

@@ -38,7 +38,11 @@ public final class Upgrade {
           _ -> Change.NONE.put(UNFINISHED, true));
 
   private static final List<Migration> TO_FORMAT_5 =
-      List.of(SharingUpgrade::changeOf, LakeUpgrade::changeOf, RandomAnswersUpgrade::changeOf, _ -> Change.NONE.put(UNNAMED_ANSWERS, true));
+      List.of(
+          SharingUpgrade::changeOf,
+          LakeUpgrade::changeOf,
+          RandomAnswersUpgrade::changeOf,
+          _ -> Change.NONE.put(UNNAMED_ANSWERS, true));
 
   public static final Migration STEPS =
       Migration.of(
