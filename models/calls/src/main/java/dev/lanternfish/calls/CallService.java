@@ -246,6 +246,21 @@ public final class CallService implements ModelCalls, AutoCloseable {
   }
 
   @Override
+  public void watch(Peer worker) {
+    path.router.watch(worker);
+  }
+
+  @Override
+  public boolean isLate(Peer worker) {
+    return path.router.isLate(worker);
+  }
+
+  @Override
+  public void onLate(Runnable listener) {
+    path.router.onLate(listener);
+  }
+
+  @Override
   public Bottleneck pace(String statementId) {
     return path.ledgers.pace(statementId);
   }

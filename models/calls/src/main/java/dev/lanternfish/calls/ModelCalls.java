@@ -5,6 +5,7 @@ import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.net.Peer;
 
 /** What the rest of a node sees of the model calls. */
 public interface ModelCalls {
@@ -23,6 +24,17 @@ public interface ModelCalls {
    * @param estimatedCalls decides where its outcomes are kept
    */
   StatementCalls open(StatementContext statement, long maxHedgesPerSite, long estimatedCalls);
+
+  /** Has a worker pinged for some seconds, since a small statement needs it. */
+  default void watch(Peer worker) {}
+
+  /** Whether a worker that is watched answers far later than the others. */
+  default boolean isLate(Peer worker) {
+    return false;
+  }
+
+  /** Calls the listener whenever another worker is found late. It must not block. */
+  default void onLate(Runnable listener) {}
 
   /** Of a statement that this coordinator has opened. */
   default Bottleneck pace(String statementId) {

@@ -48,7 +48,7 @@ final class Placement {
 
   final List<TaskSpec> tasks;
 
-  /** Completes if its node is found slow while it runs. */
+  /** Completes if its node is found slow or late while it prepares or runs. */
   final CompletableFuture<Void> slowed = new CompletableFuture<>();
 
   private final ScheduledStatement statement;
@@ -97,9 +97,18 @@ final class Placement {
             tasks,
             tasks.size() == 1 ? List.of() : statement.scanOrder,
             isLocal() ? List.of() : schemas());
-    return isLocal()
-        ? completedFuture(statement.scheduler.host.prepare(assignment, node, ties))
-        : statement.node.rpc().call(node, TaskMethods.PREPARE, assignment);
+    if (isLocal()) {
+      return completedFuture(statement.scheduler.host.prepare(assignment, node, ties));
+    }
+    if (reserve == Reserve.SMALL || reserve == Reserve.ADMINISTRATOR) {
+      statement.node.calls().watch(node);
+    }
+    statement.scheduler.preparing.add(this);
+    return statement
+        .node
+        .rpc()
+        .call(node, TaskMethods.PREPARE, assignment)
+        .whenComplete((_, _) -> statement.scheduler.preparing.remove(this));
   }
 
   /** Starts the prepared tasks, and follows them until they end. */
@@ -111,7 +120,7 @@ final class Placement {
   }
 
   void noteIfSlow() {
-    if (statement.workers.isSlow(node)) {
+    if (statement.workers.isSlow(node) || statement.workers.isLate(node)) {
       slowed.complete(null);
     }
   }

@@ -149,13 +149,22 @@ final class PlanAttempt implements Placement.Splits {
 
   private CompletableFuture<Boolean> prepare(
       Placement placement, Consumer<AssignmentFailure> onFailure) {
-    return CompletableFuture.completedFuture(ties)
-        .thenCompose(placement::prepare)
-        .exceptionally(
-            thrown -> {
-              onFailure.accept(AssignmentFailure.of(thrown, placement.node));
-              return false;
-            });
+    CompletableFuture<Boolean> admitted =
+        CompletableFuture.completedFuture(ties).thenCompose(placement::prepare);
+    CompletableFuture<Boolean> inTime = admitted.copy();
+    placement.slowed.thenRun(
+        () -> {
+          if (statement.workers.isLate(placement.node)
+              && inTime.completeExceptionally(
+                  new PeerLostException(placement.node, "it is late in taking its tasks"))) {
+            admitted.thenRun(placement::stop);
+          }
+        });
+    return inTime.exceptionally(
+        thrown -> {
+          onFailure.accept(AssignmentFailure.of(thrown, placement.node));
+          return false;
+        });
   }
 
   private void addElastic(Stage stage, Collection<Placement> first) {

@@ -1,6 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
 import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Iterables;
 import com.google.common.collect.Multiset;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.exec.memory.Reserve;
@@ -17,6 +18,7 @@ import java.security.SecureRandom;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -28,6 +30,7 @@ public final class Scheduler implements StatementRunner {
   final TaskHost host;
   final Map<Long, Placement> placements = new ConcurrentHashMap<>();
 
+  final Set<Placement> preparing = ConcurrentHashMap.newKeySet();
   final Map<Peer, Workers.Blame> cutOffFromStore = new ConcurrentHashMap<>();
 
   final Setbacks setbacks = new Setbacks();
@@ -42,13 +45,8 @@ public final class Scheduler implements StatementRunner {
 
   public Scheduler(TaskHost host) {
     this.host = host;
-    host.node()
-        .cluster()
-        .membership()
-        .onChange(
-            _ ->
-                Thread.startVirtualThread(
-                    () -> placements.values().forEach(Placement::noteIfSlow)));
+    host.node().cluster().membership().onChange(_ -> noteSlowWorkers());
+    host.node().calls().onLate(this::noteSlowWorkers);
     host.node()
         .rpc()
         .handle(
@@ -71,6 +69,11 @@ public final class Scheduler implements StatementRunner {
               }
               return true;
             });
+  }
+
+  private void noteSlowWorkers() {
+    Thread.startVirtualThread(
+        () -> Iterables.concat(preparing, placements.values()).forEach(Placement::noteIfSlow));
   }
 
   @Override

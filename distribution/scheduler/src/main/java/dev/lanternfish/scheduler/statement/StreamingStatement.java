@@ -186,7 +186,7 @@ final class StreamingStatement implements Execution {
   /** Drops an attempt that is held or on a slow worker, unless it has returned rows meanwhile. */
   private void makeWay(PlanAttempt current) {
     evicted = new CompletableFuture<>();
-    boolean moves = current.slowed.isDone() && mayLeaveSlowWorker();
+    boolean moves = current.slowed.isDone() && mayLeaveSlowWorker() && current.needsWorkers();
     leftSlowWorker |= moves;
     if (moves || (statement.isHeld() && mayBeginAgain())) {
       current.discard();
@@ -234,6 +234,9 @@ final class StreamingStatement implements Execution {
       opened = true;
       statement.open();
       reserve = Reserves.of(statement, submitter);
+      if (isSmall() && statement.context.models().hedging()) {
+        statement.workers.keepOff(statement.node.calls()::isLate);
+      }
     }
     PlanAttempt tried = tryAttempt();
     if (tried != null) {

@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -37,6 +38,8 @@ final class Workers {
   private final Map<Peer, Blame> blamedByAll;
   private final Map<Peer, Blame> blamed = new ConcurrentHashMap<>();
 
+  private volatile Predicate<Peer> late = _ -> false;
+
   /**
    * @param blamedByAll shared by all of a coordinator's statements
    */
@@ -49,7 +52,7 @@ final class Workers {
   List<Peer> usable() {
     List<Peer> active = membership.activeWorkers().stream().map(Member::peer).toList();
     List<Peer> usable = new ArrayList<>(active);
-    usable.removeIf(peer -> isBlamed(peer, false));
+    usable.removeIf(peer -> isBlamed(peer, false) || isLate(peer));
     if (usable.isEmpty()) {
       usable.addAll(active);
       usable.removeIf(peer -> isBlamed(peer, true));
@@ -88,6 +91,15 @@ final class Workers {
 
   boolean isSlow(Peer peer) {
     return membership.isSlow(peer);
+  }
+
+  /** For a small statement, which loses little by keeping off a worker on a false alarm. */
+  void keepOff(Predicate<Peer> late) {
+    this.late = late;
+  }
+
+  boolean isLate(Peer peer) {
+    return late.test(peer);
   }
 
   boolean isDraining(Peer peer) {

@@ -14,6 +14,7 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.tables.Storage;
 import java.nio.file.Path;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -29,7 +30,7 @@ final class TestNode implements AutoCloseable {
   private final Transport transport = new Transport("test", 1);
 
   TestNode(String name, Member.Role role, FakeCluster cluster, ObjectStore shared) {
-    this(name, role, cluster, shared, null, rpc -> rpc);
+    this(name, role, cluster, shared, LastReportsTest.stub(ModelCalls.class, Map.of()), rpc -> rpc);
   }
 
   TestNode(

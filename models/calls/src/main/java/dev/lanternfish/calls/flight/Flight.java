@@ -44,6 +44,13 @@ final class Flight implements Pursuit {
    * stored.
    */
   static final class Table {
+    /** False for the calls of late owners, whose answers are neither looked up nor stored. */
+    final boolean stores;
+
+    Table(boolean stores) {
+      this.stores = stores;
+    }
+
     final Map<CallKey, Flight> byKey = new HashMap<>();
 
     /** The views' flights that are buying, by their keys on the common namespace. */
@@ -411,9 +418,17 @@ final class Flight implements Pursuit {
       if (over) {
         return;
       }
-      site.answers()
-          .store(
-              key, prompt().question(), site.precedent(), answer, packCheck, lastSentAt, replaced);
+      if (table.stores) {
+        site.answers()
+            .store(
+                key,
+                prompt().question(),
+                site.precedent(),
+                answer,
+                packCheck,
+                lastSentAt,
+                replaced);
+      }
       value = answer;
       finish();
       for (int i = interests.size() - 1; i >= 0; i--) {

@@ -129,6 +129,7 @@ final class InboundLane implements AskPage.Lane {
   void ask(OwnedSite own, int askId, CallKey key, @Nullable Slice text) {
     int textBytes = text == null ? 0 : text.length();
     if (asksOfQuestion++ == 0
+        || !flights.stores
         || !own.searches().mostlyHit()
         || textBytes > AskPage.LONGEST_TEXT_BYTES
         || !own.share().admits(ASK_BYTES + textBytes, 0)) {

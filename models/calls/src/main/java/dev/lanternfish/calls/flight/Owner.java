@@ -52,7 +52,8 @@ public final class Owner {
   private final OwnedStatement.Services services;
   private final Map<Link, AskerLink> links = new HashMap<>();
   private final Map<StatementContext, OwnedStatement> statements = new LinkedHashMap<>();
-  private final Flight.Table flights = new Flight.Table();
+  private final Flight.Table flights = new Flight.Table(true);
+  private final Flight.Table substitutions = new Flight.Table(false);
   private final Map<List<Object>, RemoteModel> remoteModels =
       CacheBuilder.newBuilder()
           .maximumSize(REMEMBERED_MODELS)
@@ -180,7 +181,10 @@ public final class Owner {
       case Frame.Offer(int lane, int id, CallKey key, Result result) ->
           take(link.lane(lane), (to, _) -> to.pursue(id, key, null, result));
       case Frame.Open open ->
-          link.lanes.put(open.lane(), new InboundLane(open, link, flights, loop, flusher));
+          link.lanes.put(
+              open.lane(),
+              new InboundLane(
+                  open, link, open.substitute() ? substitutions : flights, loop, flusher));
       case Frame.Options(int lane, Question question) -> link.lane(lane).use(question);
       case Frame.Withdraw(int lane, int id) -> link.lane(lane).withdraw(id);
       case Frame.Recall(int lane, int id) -> link.lane(lane).recall(id);

@@ -167,6 +167,11 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
   }
 
   private void lookUp(int queued) {
+    if (!flight.table.stores) {
+      // Its ask must have joined before it can hear of an end.
+      flight.loop.execute(() -> missed(null));
+      return;
+    }
     twin = site.takesOthersAnswers() ? flight.table.twinOf(inCommon(), flight) : null;
     var search = new Search(site.answers(), flight.key(), call.prompt().question(), this);
     site.answers().searches.add(() -> site.searches().start(search), queued);

@@ -9,6 +9,7 @@ import dev.lanternfish.net.Peer;
 import io.airlift.slice.Slices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -47,6 +48,9 @@ final class Lane implements PendingCall.Place {
 
     void fail(SqlException error);
 
+    /** Its worker is late. This is repeated while that lasts. */
+    void late(Lane lane);
+
     /** Its link has closed. */
     void lost(Lane lane);
   }
@@ -70,6 +74,10 @@ final class Lane implements PendingCall.Place {
   final CallSite site;
   final Client client;
   final Wire wire;
+
+  /** Whether its worker stands in for late owners. */
+  final boolean substitute;
+
   private final Deque<PendingCall> unsent = new ArrayDeque<>();
   private final Map<Integer, PendingCall> sent = new HashMap<>();
   private double window = Double.POSITIVE_INFINITY;
@@ -77,7 +85,8 @@ final class Lane implements PendingCall.Place {
   private int lastId;
   private int departed;
 
-  Lane(int id, CallSite site, Client client, Wire wire) {
+  Lane(int id, CallSite site, Client client, Wire wire, boolean substitute) {
+    this.substitute = substitute;
     this.id = id;
     this.site = site;
     this.client = client;
@@ -128,7 +137,7 @@ final class Lane implements PendingCall.Place {
     call.place = this;
     call.id = ++lastId;
     sent.put(call.id, call);
-    boolean peek = call.offer != null || (client.isReplaying() && !call.returned);
+    boolean peek = call.offer != null || (client.isReplaying() && !call.returned && !substitute);
     try {
       if (call.offer instanceof Result offered) {
         wire.write(new Frame.Offer(id, call.id, call.key, offered));
@@ -208,11 +217,20 @@ final class Lane implements PendingCall.Place {
     return sent.values().stream().anyMatch(call -> !client.belongs(call, this));
   }
 
-  /** Moves the calls whose shards have another owner now. Says whether any are still here. */
-  boolean recallStrays() {
+  /** The calls that its worker has. */
+  Collection<PendingCall> sent() {
+    return sent.values();
+  }
+
+  void rerouteUnsent() {
     List<PendingCall> held = List.copyOf(unsent);
     unsent.clear();
     held.forEach(client::route);
+  }
+
+  /** Moves the calls whose shards have another owner now. Says whether any are still here. */
+  boolean recallStrays() {
+    rerouteUnsent();
     boolean strays = false;
     for (PendingCall call : sent.values()) {
       if (!client.belongs(call, this)) {

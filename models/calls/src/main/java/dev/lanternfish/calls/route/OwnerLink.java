@@ -21,6 +21,7 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
   private static final int SILENT_CHECKS_ALLOWED = 10;
 
   final Link link;
+  final Pulse pulse = new Pulse();
   private final Link sending;
   private final Loop loop;
   private final Flusher flusher;
@@ -39,10 +40,15 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
     outbox = new Outbox(sending);
   }
 
-  Lane open(StatementContext statement, long epoch, CallSite site, Lane.Client client) {
-    Lane lane = new Lane(++lastLane, site, client, this);
+  Lane open(
+      StatementContext statement,
+      long epoch,
+      CallSite site,
+      Lane.Client client,
+      boolean substitute) {
+    Lane lane = new Lane(++lastLane, site, client, this, substitute);
     lanes.put(lane.id, lane);
-    send(new Frame.Open(lane.id, epoch, statement, site));
+    send(new Frame.Open(lane.id, epoch, statement, site, substitute));
     return lane;
   }
 
@@ -103,7 +109,10 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
 
   void receive(Frame.ToAsker frame) {
     silentChecks = 0;
-    if (frame instanceof Frame.ToLane toLane && lanes.get(toLane.lane()) instanceof Lane lane) {
+    if (frame instanceof Frame.Pong) {
+      pulse.ponged();
+    } else if (frame instanceof Frame.ToLane toLane
+        && lanes.get(toLane.lane()) instanceof Lane lane) {
       lane.receive(toLane);
     }
   }
@@ -115,8 +124,14 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
     } else if (silentChecks++ >= SILENT_CHECKS_ALLOWED) {
       link.close();
     } else if (silentChecks > 1) {
-      send(new Frame.Ping());
+      ping();
     }
     lanes.values().forEach(Lane::widen);
+  }
+
+  void ping() {
+    if (pulse.tryPing()) {
+      send(new Frame.Ping());
+    }
   }
 }

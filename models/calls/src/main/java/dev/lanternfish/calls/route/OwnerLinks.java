@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.route;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Frames;
@@ -21,11 +23,16 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** This node's links to the owners, kept in step with the deals. */
 final class OwnerLinks {
+  private static final Logger LOG = LoggerFactory.getLogger(OwnerLinks.class);
   private static final Duration CHECK_EVERY = Duration.ofMillis(500);
+  private static final Duration BEAT_EVERY = Duration.ofMillis(100);
   private static final Method<String, Void> HELLO =
       new Method<>("calls.hello", String.class, Void.class, CHECK_EVERY);
 
@@ -37,6 +44,7 @@ final class OwnerLinks {
   private final Routes routes;
   private final Map<Peer, OwnerLink> links = new LinkedHashMap<>();
   private final Set<Runnable> retries = new LinkedHashSet<>();
+  private final List<Runnable> lateListeners = new CopyOnWriteArrayList<>();
   private boolean strays;
 
   OwnerLinks(Rpc rpc, Membership membership, Loop loop, Flusher flusher, Parts parts) {
@@ -48,13 +56,59 @@ final class OwnerLinks {
     routes = new Routes(membership, loop::nanos);
     rpc.handle(HELLO, (_, _) -> CompletableFuture.runAsync(() -> {}, loop));
     loop.repeat(this::check, CHECK_EVERY.toNanos());
+    loop.repeat(this::beat, BEAT_EVERY.toNanos());
   }
 
   @Nullable OwnerLink linkFor(Pool pool, int shard) {
-    Optional<ShardAssignment> assignment = routes.assignment(pool);
+    return linkFor(routes.assignment(pool), shard);
+  }
+
+  /** Null if all of the pool's owners are late. */
+  @Nullable OwnerLink substituteFor(Pool pool, int shard) {
+    return linkFor(routes.substitutes(pool), shard);
+  }
+
+  private @Nullable OwnerLink linkFor(Optional<ShardAssignment> assignment, int shard) {
     return assignment.isEmpty()
         ? null
         : links.computeIfAbsent(assignment.get().owner(shard), this::connect);
+  }
+
+  /** Pings a worker for a while, so that {@link #isLate} can tell. */
+  void watch(Peer worker) {
+    links.computeIfAbsent(worker, this::connect).pulse.watch();
+  }
+
+  /** Any thread. */
+  boolean isLate(Peer worker) {
+    return routes.late().contains(worker);
+  }
+
+  /** The listener runs on the loop, whenever another worker is found late. Any thread. */
+  void onLate(Runnable listener) {
+    lateListeners.add(listener);
+  }
+
+  private void beat() {
+    Map<Peer, Integer> missed = new LinkedHashMap<>();
+    for (OwnerLink link : links.values()) {
+      if (link.pulse.isWatched()) {
+        link.pulse.beat();
+        missed.put(link.owner(), link.pulse.missedBeats());
+        link.ping();
+      }
+    }
+    Set<Peer> before = routes.late();
+    routes.setLate(Lateness.judge(missed, before));
+    for (Peer worker : routes.late()) {
+      OwnerLink link = requireNonNull(links.get(worker));
+      link.pulse.watch();
+      link.lanes().forEach(lane -> lane.client.late(lane));
+    }
+    if (!before.containsAll(routes.late())) {
+      LOG.info("Small statements go round {}, which is late in answering", routes.late());
+      lateListeners.forEach(Runnable::run);
+    }
   }
 
   List<Peer> ownersOf(Pool pool) {

@@ -12,6 +12,7 @@ import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Link;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import java.util.List;
 
@@ -40,6 +41,21 @@ public final class Router {
   /** Any thread. */
   public ModelCaller caller(StatementContext statement, long epoch) {
     return new TaskCaller(services, statement, epoch, spool);
+  }
+
+  /** Has a worker pinged for a while. Any thread. */
+  public void watch(Peer worker) {
+    services.loop().execute(() -> services.owners().watch(worker));
+  }
+
+  /** Whether a worker that is watched answers far later than the others. Any thread. */
+  public boolean isLate(Peer worker) {
+    return services.owners().isLate(worker);
+  }
+
+  /** The listener runs on the loop, whenever another worker is found late. Any thread. */
+  public void onLate(Runnable listener) {
+    services.owners().onLate(listener);
   }
 
   public void receive(Link from, List<Frame> frames) {

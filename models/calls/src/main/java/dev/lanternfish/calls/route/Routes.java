@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -24,6 +25,10 @@ final class Routes {
   private final Map<Peer, Long> avoidedSince = new LinkedHashMap<>();
   private final Map<Pool, ShardAssignment> assignments = new MapMaker().weakKeys().makeMap();
 
+  private final Map<Pool, Optional<ShardAssignment>> substitutes =
+      new MapMaker().weakKeys().makeMap();
+  private volatile Set<Peer> late = Set.of();
+
   Routes(Membership membership, LongSupplier clock) {
     this.clock = clock;
     this.membership = membership;
@@ -37,14 +42,32 @@ final class Routes {
     Optional<ShardAssignment> assignment =
         membership
             .assignment(membership.routes(pool).getFirst().gatewayName())
-            .flatMap(this::withoutAvoided);
+            .flatMap(dealt -> without(avoidedSince.keySet(), dealt));
     assignment.ifPresent(found -> assignments.put(pool, found));
     return assignment;
   }
 
-  private Optional<ShardAssignment> withoutAvoided(ShardAssignment assignment) {
+  /** The same deal, less the late workers too. */
+  Optional<ShardAssignment> substitutes(Pool pool) {
+    return substitutes.computeIfAbsent(
+        pool, _ -> assignment(pool).flatMap(usual -> without(late, usual)));
+  }
+
+  /** Any thread. */
+  Set<Peer> late() {
+    return late;
+  }
+
+  void setLate(Set<Peer> workers) {
+    if (!workers.equals(late)) {
+      late = workers;
+      substitutes.clear();
+    }
+  }
+
+  private static Optional<ShardAssignment> without(Set<Peer> left, ShardAssignment assignment) {
     List<Peer> owners =
-        assignment.owners().stream().filter(owner -> !avoidedSince.containsKey(owner)).toList();
+        assignment.owners().stream().filter(owner -> !left.contains(owner)).toList();
     if (owners.isEmpty()) {
       return Optional.empty();
     }
@@ -76,5 +99,6 @@ final class Routes {
 
   void forget() {
     assignments.clear();
+    substitutes.clear();
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.route;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lanternfish.calls.answers.CacheNamespace;
@@ -25,6 +26,7 @@ import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Peer;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -82,6 +84,9 @@ final class SiteCaller implements Lane.Client {
   /** Null if the owners keep the statement's outcomes. */
   private final @Nullable CentralTable table;
 
+  /** Null if its calls must wait for their owners. */
+  private final @Nullable Substitutes substitutes;
+
   private final Runnable retry = this::retryUnrouted;
   private final Runnable review = this::reviewQueues;
   private final Supplier<Optional<Holdup>> holdup = queues::holdup;
@@ -115,6 +120,10 @@ final class SiteCaller implements Lane.Client {
     table =
         Epoch.isCentral(task.epoch())
             ? services.tables().table(statement, task.epoch(), CacheNamespace.of(site.model()))
+            : null;
+    substitutes =
+        Substitutes.areAllowed(statement, site, task.epoch())
+            ? new Substitutes(services, statement, site, task.epoch(), this)
             : null;
   }
 
@@ -204,7 +213,7 @@ final class SiteCaller implements Lane.Client {
     OwnerLink link = ownerOf(call);
     if (link == null) {
       keepUnrouted(call);
-    } else {
+    } else if (substitutes == null || !substitutes.tryTake(call, link)) {
       lanes.computeIfAbsent(link, _ -> openLane(link)).add(call);
       reviewQueuesSoon();
     }
@@ -236,12 +245,25 @@ final class SiteCaller implements Lane.Client {
 
   private Lane openLane(OwnerLink owner) {
     services.accounts().asks(statement, owner.link.peer());
-    return owner.open(statement, task.epoch(), site, this);
+    if (substitutes != null && lanes.isEmpty()) {
+      // A late owner shows only beside others.
+      services.owners().ownersOf(site.model().pool()).forEach(services.owners()::watch);
+    }
+    return owner.open(statement, task.epoch(), site, this, false);
   }
 
   @Override
   public boolean belongs(PendingCall call, Lane lane) {
-    return ownerOf(call) == lane.wire;
+    return lane.substitute
+        ? requireNonNull(substitutes).mayKeepCalls(lane)
+        : ownerOf(call) == lane.wire;
+  }
+
+  @Override
+  public void late(Lane lane) {
+    if (substitutes != null) {
+      substitutes.relieve(lane);
+    }
   }
 
   private @Nullable OwnerLink ownerOf(PendingCall call) {
@@ -316,7 +338,7 @@ final class SiteCaller implements Lane.Client {
   /** Whatever was sent on the lane is asked again elsewhere. */
   @Override
   public void lost(Lane lane) {
-    lanes.remove(lane.wire, lane);
+    (lane.substitute ? requireNonNull(substitutes).lanes() : lanes.values()).remove(lane);
     lane.drain().forEach(this::route);
   }
 
@@ -391,11 +413,15 @@ final class SiteCaller implements Lane.Client {
     endStall();
     List<PendingCall> calls = unrouted;
     unrouted = new ArrayList<>();
-    for (Lane lane : lanes.values()) {
-      calls.addAll(lane.drain());
-      lane.wire.close(lane);
+    for (Collection<Lane> open :
+        List.of(
+            lanes.values(), substitutes == null ? new ArrayList<Lane>() : substitutes.lanes())) {
+      for (Lane lane : open) {
+        calls.addAll(lane.drain());
+        lane.wire.close(lane);
+      }
+      open.clear();
     }
-    lanes.clear();
     calls.forEach(this::route);
     if (table != null) {
       table.close();

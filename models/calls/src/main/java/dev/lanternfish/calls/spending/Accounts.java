@@ -11,6 +11,7 @@ import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Peer;
@@ -91,6 +92,17 @@ public final class Accounts {
   public void asks(StatementContext statement, Peer owner) {
     newlyAsked.put(statement.id(), owner.name());
     loop.schedule(() -> newlyAsked.remove(statement.id(), owner.name()), FIRST_REPORT_WITHIN);
+  }
+
+  /** Completes, on any thread, with how many calls may be sent to a second worker. */
+  public CompletableFuture<Integer> takeHedges(
+      StatementContext statement, CallSite site, int wanted) {
+    var request = new Reports.HedgesWanted(statement.id(), site.id(), wanted);
+    return cluster
+        .membership()
+        .member(statement.coordinator())
+        .map(member -> rpc.call(member.peer(), Reports.TAKE_HEDGES, request).exceptionally(_ -> 0))
+        .orElseGet(() -> CompletableFuture.completedFuture(0));
   }
 
   private Account open(StatementContext statement) {

@@ -57,6 +57,9 @@ final class HedgeBook {
   private long allowedInAll;
   private long allowedLate;
 
+  /** Calls that were taken from late owners. They use up the limit, but not the shares. */
+  private long moved;
+
   HedgeBook(long limit) {
     this.limit = limit;
   }
@@ -115,6 +118,17 @@ final class HedgeBook {
     return counts.values().stream().mapToLong(Long::longValue).sum();
   }
 
+  /** Returns how many of so many calls may leave a late owner. */
+  int move(int wanted) {
+    int granted = Math.clamp(limit - moved - allowedInAll, 0, wanted);
+    moved += granted;
+    return granted;
+  }
+
+  long moved() {
+    return moved;
+  }
+
   /** {@code holder} is one owner's part in the site. */
   Reports.Hedges grant(
       Object holder, long wanted, Collection<Reports.Site> sites, Optional<Latency> remembered) {
@@ -136,12 +150,13 @@ final class HedgeBook {
     long before = allowedByShare.getOrDefault(holder, 0L);
     boolean late = toldToWaitLonger.remove(holder);
     long room = late ? lateCap - allowedLate : earlyCap - (allowedInAll - allowedLate);
-    long more = Math.max(0, Math.min(wanted - before, Math.min(room, limit - allowedInAll)));
+    long more =
+        Math.max(0, Math.min(wanted - before, Math.min(room, limit - moved - allowedInAll)));
     allowedByShare.put(holder, before + more);
     allowedInAll += more;
     allowedLate += late ? more : 0;
     boolean earlyUsedUp = allowedInAll - allowedLate >= earlyCap;
-    boolean allUsedUp = allowedInAll >= limit || (earlyUsedUp && allowedLate >= lateCap);
+    boolean allUsedUp = allowedInAll + moved >= limit || (earlyUsedUp && allowedLate >= lateCap);
 
     boolean ample = calls >= LARGE_SITE_CALLS && allowedInAll < (losing ? earlyCap : earlyCap / 4);
     OptionalDouble after =

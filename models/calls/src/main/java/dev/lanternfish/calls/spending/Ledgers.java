@@ -36,6 +36,7 @@ public final class Ledgers {
     this.membership = membership;
     this.clock = clock;
     rpc.handle(Reports.REPORT, (peer, reports) -> completedFuture(grant(peer.name(), reports)));
+    rpc.handle(Reports.TAKE_HEDGES, (_, wanted) -> completedFuture(takeHedges(wanted)));
     rpc.handle(Reports.CORRECT, (_, correction) -> completedFuture(correct(correction)));
   }
 
@@ -53,6 +54,12 @@ public final class Ledgers {
     return open.get(statement) instanceof StatementLedger ledger
         ? ledger.pace(clock.getAsLong())
         : Bottleneck.NO_CALLS;
+  }
+
+  private synchronized int takeHedges(Reports.HedgesWanted wanted) {
+    return open.get(wanted.statement()) instanceof StatementLedger ledger
+        ? ledger.takeHedges(wanted.site(), wanted.count())
+        : 0;
   }
 
   private synchronized boolean correct(Reports.Correction correction) {

@@ -24,9 +24,16 @@ record Reports(long sequence, List<Report> reports) {
   static final Method<String, Settlement> SETTLE =
       new Method<>("calls.settle-2", String.class, Settlement.class, Duration.ofSeconds(1));
 
+  /** From an asker to a coordinator, which answers how many it grants. */
+  static final Method<HedgesWanted, Integer> TAKE_HEDGES =
+      new Method<>("calls.take-hedges", HedgesWanted.class, Integer.class, Duration.ofSeconds(2));
+
   /** From a node to a coordinator, once for each such request. */
   static final Method<Correction, Boolean> CORRECT =
       new Method<>("calls.correct", Correction.class, Boolean.class, Duration.ofSeconds(10));
+
+  /** For calls that a late owner has, and that a substitute is to get. */
+  record HedgesWanted(String statement, int site, int count) {}
 
   /** What a reply showed beyond the estimate that its statement ended with. It may be negative. */
   record Correction(StatementContext statement, String model, CallStats more) {}

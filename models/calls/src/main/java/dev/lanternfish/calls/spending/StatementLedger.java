@@ -137,12 +137,23 @@ final class StatementLedger {
     }
   }
 
+  int takeHedges(int site, int wanted) {
+    return sites.computeIfAbsent(site, _ -> new SiteBook()).hedges.move(wanted);
+  }
+
   Map<Integer, CallStats> bySite() {
     Map<Integer, CallStats> stats = new TreeMap<>();
     sites.forEach(
         (id, book) ->
             book.shares.values().forEach(s -> stats.merge(id, s.stats(), CallStats::plus)));
+    stats.replaceAll((id, sum) -> withHedges(sum, requireNonNull(sites.get(id)).hedges.moved()));
     return stats;
+  }
+
+  /** A substitute reports a hedge as a first call, and only once it has sent it. */
+  private static CallStats withHedges(CallStats stats, long moved) {
+    long sent = Math.min(moved, stats.calls() - stats.retries() - stats.hedges());
+    return sent <= 0 ? stats : stats.plus(new CallStats(0, 0, sent, 0, 0, 0, 0, 0));
   }
 
   /** As the nodes that are not silent report it. */
@@ -207,6 +218,9 @@ final class StatementLedger {
     budget.close();
     daily.release(statement);
     for (SiteBook book : sites.values()) {
+      if (book.shares.isEmpty()) {
+        continue;
+      }
       String kind = book.shares.values().iterator().next().kind();
       HedgeBook.remember(book.shares.values(), remembered(kind))
           .ifPresent(latency -> latencies.put(kind, latency));

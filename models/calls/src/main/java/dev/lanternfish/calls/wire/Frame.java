@@ -22,8 +22,11 @@ public sealed interface Frame {
 
   /**
    * @param epoch that of the statement's table of outcomes when the task started
+   * @param substitute whether the asks are a late owner's, to be bought with no look-up and not
+   *     stored
    */
-  record Open(int lane, long epoch, StatementContext statement, CallSite site) implements ToOwner {}
+  record Open(int lane, long epoch, StatementContext statement, CallSite site, boolean substitute)
+      implements ToOwner {}
 
   /** The arguments besides the text, for the lane's asks from here on. */
   record Options(int lane, Question question) implements ToOwner {}

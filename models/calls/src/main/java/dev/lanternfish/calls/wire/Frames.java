@@ -22,7 +22,7 @@ import java.util.Map;
 /** The encoding of frames: a tag, a lane, and the fields in order. */
 public final class Frames {
   /** The name carries the version, so that nodes of different releases never misread each other. */
-  public static final Topic TOPIC = new Topic("calls-5");
+  public static final Topic TOPIC = new Topic("calls-6");
 
   private enum Tag {
     OPEN,
@@ -71,10 +71,16 @@ public final class Frames {
                   .writeBoolean(result instanceof Result.Value),
               result);
       case Frame.Answered answered -> answered(out, answered);
-      case Frame.Open(int lane, long epoch, StatementContext statement, CallSite site) ->
+      case Frame.Open(
+              int lane,
+              long epoch,
+              StatementContext statement,
+              CallSite site,
+              boolean substitute) ->
           bytes(
-              bytes(start(out, Tag.OPEN, lane).writeLong(epoch), Json.write(statement)),
-              Json.write(site));
+                  bytes(start(out, Tag.OPEN, lane).writeLong(epoch), Json.write(statement)),
+                  Json.write(site))
+              .writeBoolean(substitute);
       case Frame.Options(int lane, Question question) ->
           bytes(start(out, Tag.OPTIONS, lane), Json.write(question));
       case Frame.Withdraw(int lane, int id) -> start(out, Tag.WITHDRAW, lane).writeInt(id);
@@ -129,7 +135,11 @@ public final class Frames {
       case OFFER -> new Frame.Offer(lane, in.readInt(), key(in), result(in, in.readBoolean()));
       case OPEN ->
           new Frame.Open(
-              lane, in.readLong(), Json.read(bytes(in), StatementContext.class), site(bytes(in)));
+              lane,
+              in.readLong(),
+              Json.read(bytes(in), StatementContext.class),
+              site(bytes(in)),
+              in.readBoolean());
       case OPTIONS -> new Frame.Options(lane, Json.read(bytes(in), Question.class));
       case WITHDRAW -> new Frame.Withdraw(lane, in.readInt());
       case RECALL -> new Frame.Recall(lane, in.readInt());

@@ -281,6 +281,10 @@ final class Run {
     return this;
   }
 
+  double endedAt() {
+    return startedAt + seconds;
+  }
+
   boolean hasEnded() {
     return settled;
   }

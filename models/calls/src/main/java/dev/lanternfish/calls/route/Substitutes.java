@@ -1,0 +1,125 @@
+package dev.lanternfish.calls.route;
+
+import dev.lanternfish.calls.outcomes.StatementOutcomes.Epoch;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.statement.StatementContext;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes one task's calls at one site round their late owners, to the workers that would own their
+ * shards next. A substitute buys with its own permits, and neither looks up nor stores the answer,
+ * so it waits for no other worker. The coordinator's table keeps each call to one outcome.
+ *
+ * <p>A call that the late owner already has may be bought there too, so it moves only as a hedge
+ * that the coordinator has granted.
+ */
+final class Substitutes {
+  /** A statement that was wrongly taken for small must not go on paying for stored answers. */
+  private static final int MOST_CALLS = 2000;
+
+  private final SiteCaller.Services services;
+  private final StatementContext statement;
+  private final CallSite site;
+  private final long epoch;
+  private final Lane.Client client;
+  private final Map<Lane.Wire, Lane> lanes = new LinkedHashMap<>();
+  private int taken;
+  private boolean awaitsHedges;
+
+  Substitutes(
+      SiteCaller.Services services,
+      StatementContext statement,
+      CallSite site,
+      long epoch,
+      Lane.Client client) {
+    this.services = services;
+    this.statement = statement;
+    this.site = site;
+    this.epoch = epoch;
+    this.client = client;
+  }
+
+  /**
+   * Whether a call may be bought though its answer may be stored, and leave none behind. That is
+   * not so for a view, which keeps its answers, nor under a budget, which it might break.
+   */
+  static boolean areAllowed(StatementContext statement, CallSite site, long epoch) {
+    ModelSettings settings = statement.models();
+    return Epoch.isCentral(epoch)
+        && settings.hedging()
+        && settings.cache() == ModelSettings.Cache.ON
+        && settings.budget().equals(ModelSettings.Budget.UNLIMITED)
+        && site.model().common() == null;
+  }
+
+  /** Takes a call that no worker has, if its owner is late. */
+  boolean tryTake(PendingCall call, OwnerLink owner) {
+    owner.pulse.watch();
+    if (!services.owners().isLate(owner.owner())
+        || !(substituteFor(call) instanceof OwnerLink substitute)) {
+      return false;
+    }
+    taken++;
+    substitute.pulse.watch();
+    lanes.computeIfAbsent(substitute, _ -> open(substitute)).add(call);
+    return true;
+  }
+
+  private @Nullable OwnerLink substituteFor(PendingCall call) {
+    return call.offer != null || taken >= MOST_CALLS
+        ? null
+        : services.owners().substituteFor(site.model().pool(), call.key.shard());
+  }
+
+  private Lane open(OwnerLink substitute) {
+    services.accounts().asks(statement, substitute.owner());
+    return substitute.open(statement, epoch, site, client, true);
+  }
+
+  /** Moves the calls of a lane whose worker is late, as far as there are hedges for them. */
+  void relieve(Lane late) {
+    late.rerouteUnsent();
+    int wanted = movable(late).size();
+    if (wanted == 0 || awaitsHedges) {
+      return;
+    }
+    awaitsHedges = true;
+    services
+        .accounts()
+        .takeHedges(statement, site, wanted)
+        .thenAcceptAsync(
+            granted -> {
+              awaitsHedges = false;
+              List<PendingCall> calls = movable(late);
+              for (PendingCall call : calls.subList(0, Math.min(granted, calls.size()))) {
+                late.withdraw(call);
+                client.route(call);
+              }
+            },
+            services.loop());
+  }
+
+  private List<PendingCall> movable(Lane lane) {
+    return services.owners().isLate(lane.wire.owner())
+        ? lane.sent().stream()
+            .filter(call -> substituteFor(call) != null)
+            .limit(Math.max(0, MOST_CALLS - taken))
+            .toList()
+        : List.of();
+  }
+
+  /** A worker that owns no shard has no permits either. */
+  boolean mayKeepCalls(Lane lane) {
+    return services.owners().ownersOf(site.model().pool()).contains(lane.wire.owner());
+  }
+
+  /** Removing one from this view forgets it. */
+  Collection<Lane> lanes() {
+    return lanes.values();
+  }
+}
