@@ -79,6 +79,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
   }
 
   private static final Duration TRIM_PERIOD = Duration.ofSeconds(2);
+  private static final Duration IDLE_CHECK_PERIOD = Duration.ofMillis(50);
 
   /** Attachments that have been read take at most one part in so many of the heap. */
   private static final int HEAP_PER_FILE_BYTE = 12;
@@ -270,9 +271,25 @@ public final class CallService implements ModelCalls, AutoCloseable {
     path.ledgers.reportTo(daily);
   }
 
-  /** Completes once no statement's table of outcomes depends on this node, which is draining. */
+  /**
+   * Completes once this node, which is draining, has passed on the answers to its open requests,
+   * and no statement's table of outcomes depends on it.
+   */
   public CompletableFuture<Void> handedOver() {
-    return homes == null ? CompletableFuture.completedFuture(null) : homes.handedOver();
+    if (homes == null) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var answered = new CompletableFuture<Void>();
+    loop.execute(() -> completeIfIdle(answered));
+    return answered.thenCompose(_ -> requireNonNull(homes).handedOver());
+  }
+
+  private void completeIfIdle(CompletableFuture<Void> done) {
+    if (callsInFlight() == 0 && bufferedBytes() == 0) {
+      done.complete(null);
+    } else {
+      loop.schedule(() -> completeIfIdle(done), IDLE_CHECK_PERIOD.toNanos());
+    }
   }
 
   @Override

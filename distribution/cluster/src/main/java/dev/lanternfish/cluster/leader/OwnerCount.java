@@ -9,10 +9,17 @@ import java.util.List;
  * Says how many owners a gateway gets. Few keep each share large, so that none is too small for one
  * request or idle by chance; many spread the work and lose less when one dies.
  *
- * @param requestsPerOwner the requests a second that call for one more owner
+ * <p>A death idles its owner's share for several seconds, which with eight owners is about one
+ * second of the quota. More would save little of that, and each small query would visit them all.
+ * So beyond eight, their number follows only the work that each has to do.
+ *
+ * @param requestsPerOwner the requests a second that call for one more owner, up to eight
+ * @param fullLoad the same beyond eight
  */
-public record OwnerCount(long requestsPerOwner) {
-  public static final OwnerCount DEFAULT = new OwnerCount(500);
+public record OwnerCount(long requestsPerOwner, long fullLoad) {
+  public static final OwnerCount DEFAULT = new OwnerCount(500, 4000);
+
+  private static final int OWNERS_AGAINST_LOSS = 8;
 
   /** Texts and answers, a second, that call for one more owner. */
   private static final long BYTES_PER_OWNER = 4 << 20;
@@ -29,6 +36,10 @@ public record OwnerCount(long requestsPerOwner) {
 
   /** Leaves each owner a few shards. */
   private static final long MOST_OWNERS = ShardAssignment.SHARDS / 4;
+
+  public OwnerCount(long requestsPerOwner) {
+    this(requestsPerOwner, requestsPerOwner);
+  }
 
   /** How many owners the traffic calls for, whatever the number of requests. */
   static int ownersFor(Traffic traffic, long openRequests) {
@@ -51,6 +62,8 @@ public record OwnerCount(long requestsPerOwner) {
   int of(List<Need> group) {
     int largest = 1;
     double sum = 0;
+    double byRequests = 0;
+    long byTraffic = 0;
     for (Need need : group) {
       int alone = of(need.quota(), need.forTraffic());
       double rate = QuotaLimit.REQUESTS_PER_MINUTE.dealt(need.quota()) / 60.0;
@@ -58,11 +71,15 @@ public record OwnerCount(long requestsPerOwner) {
       boolean limitsRequests = rate < QuotaLimit.UNLIMITED / 60.0;
       largest = Math.max(largest, alone);
       sum += limitsRequests ? Math.min(alone, rate / requestsPerOwner) : alone - 1;
+      byRequests += limitsRequests ? rate / fullLoad : alone;
+      byTraffic += need.forTraffic();
     }
-    return (int) Math.min(MOST_OWNERS, Math.max(largest, Math.ceil(sum)));
+    double enough =
+        Math.max(OWNERS_AGAINST_LOSS, Math.max(Math.ceil(byRequests), (double) byTraffic));
+    return (int) Math.min(Math.min(MOST_OWNERS, enough), Math.max(largest, Math.ceil(sum)));
   }
 
-  int of(Quota quota, int forTraffic) {
+  private int of(Quota quota, int forTraffic) {
     long byRequests = MOST_OWNERS;
     long most = MOST_OWNERS;
     if (quota.requestsPerSecond() != Quota.NONE) {

@@ -6,6 +6,7 @@ import static dev.lanternfish.core.model.Quota.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
@@ -114,6 +115,7 @@ class HandoverTest extends Scenario {
 
   @Test
   void newWorkersTakeShardsOnlyWhenWarmAndOneAtATime() {
+    ownerCount = new OwnerCount(500);
     start(perSecond(15_000), 1, 80);
     List<Machine> later = workers().subList(20, 80);
     later.forEach(worker -> worker.kill(false));

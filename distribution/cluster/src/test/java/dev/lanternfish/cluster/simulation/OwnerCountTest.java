@@ -42,12 +42,18 @@ class OwnerCountTest {
 
   @Test
   void moreOwnersOfALargeQuotaWaitLongerAndRiskLess() {
-    Figures few = new Run(15_000, new OwnerCount(2000)).measure(4);
+    Figures few = new Run(15_000, new OwnerCount(5000)).measure(4);
     Figures chosen = new Run(15_000, OwnerCount.DEFAULT).measure(4);
     Figures all = new Run(15_000, new OwnerCount(100)).measure(4);
-    assertThat(chosen.owners()).isEqualTo(30);
+    assertThat(chosen.owners()).isEqualTo(8);
     assertThat(chosen.largestShare()).isLessThan(few.largestShare() / 2);
     assertThat(chosen.p99Millis()).isLessThan(all.p99Millis());
+  }
+
+  @Test
+  void beyondEightOwnersEachHasAFullLoad() {
+    assertThat(new Run(2000, OwnerCount.DEFAULT).assignment.owners()).hasSize(4);
+    assertThat(new Run(60_000, OwnerCount.DEFAULT).assignment.owners()).hasSize(15);
   }
 
   private static final class Run {

@@ -5,6 +5,7 @@ import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.core.model.Quota.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.cluster.permit.LeasedPermits;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.net.Peer;
@@ -61,6 +62,7 @@ class PooledQuotasTest extends Scenario {
   @CsvSource({"5, 0, 0, 0", "0, 60, 0, 0", "0, 0, 100000, 0", "0, 0, 0, 3"})
   void everyOwnerGetsTurnsAtAQuotaThatIsTooSmallToSplit(
       long perSecond, long perMinute, long tokens, long inFlight) {
+    ownerCount = new OwnerCount(500);
     startIdle(perSecond(6000), 1, 12);
     others.add(QuotaCheck.ofNew(world, "tiny", new Quota(perSecond, perMinute, tokens, inFlight)));
     pool("small", "main", "tiny");

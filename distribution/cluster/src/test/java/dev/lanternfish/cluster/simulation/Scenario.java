@@ -15,6 +15,7 @@ import org.junit.jupiter.api.AfterEach;
 abstract class Scenario {
   World world;
   QuotaCheck quotas;
+  OwnerCount ownerCount = OwnerCount.DEFAULT;
 
   @AfterEach
   void noWindowWasOverTheQuota() {
@@ -27,7 +28,7 @@ abstract class Scenario {
   }
 
   void startIdle(Quota quota, int coordinators, int workers) {
-    world = new World(1, Bug.NONE, OwnerCount.DEFAULT, quota);
+    world = new World(1, Bug.NONE, ownerCount, quota);
     quotas = new QuotaCheck(world);
     world.start(coordinators, workers);
     world.time.runFor(2 * SECOND);

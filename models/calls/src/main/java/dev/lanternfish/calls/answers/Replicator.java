@@ -1,6 +1,7 @@
 package dev.lanternfish.calls.answers;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.base.Suppliers;
@@ -23,10 +24,14 @@ final class Replicator {
   private static final int MOST_TRIES = 3;
   private static final long AVOID_NANOS = SECONDS.toNanos(10);
 
+  /** Rows wait for the holder, so another is preferred to one that has lately taken this long. */
+  private static final long LATE_NANOS = MILLISECONDS.toNanos(200);
+
   private final Rpc rpc;
   private final Membership membership;
   private final Loop loop;
   private final Map<Peer, Long> silentSince = new ConcurrentHashMap<>();
+  private final Map<Peer, Long> lateSince = new ConcurrentHashMap<>();
 
   Replicator(Rpc rpc, Membership membership, Loop loop) {
     this.loop = loop;
@@ -38,6 +43,7 @@ final class Replicator {
   CompletableFuture<Boolean> replicate(CacheNamespace namespace, List<Entry> entries) {
     long now = loop.nanos();
     silentSince.values().removeIf(since -> now - since > AVOID_NANOS);
+    lateSince.values().removeIf(since -> now - since > AVOID_NANOS);
     return send(Suppliers.memoize(new Replicas.Group(namespace, entries, now)::encode), MOST_TRIES);
   }
 
@@ -46,7 +52,14 @@ final class Replicator {
       return completedFuture(false);
     }
     boolean wasSilent = silentSince.containsKey(holder);
+    long sentAt = loop.nanos();
     CompletableFuture<Void> held = rpc.call(holder, Replicas.HOLD, frame.get());
+    held.thenRun(
+        () -> {
+          if (loop.nanos() - sentAt > LATE_NANOS) {
+            lateSince.put(holder, loop.nanos());
+          }
+        });
     if (wasSilent) {
       // No worker answers, and waiting for them each time would leave the quota unused.
       held.thenRun(() -> silentSince.remove(holder));
@@ -69,6 +82,7 @@ final class Replicator {
             Comparator.comparing((Member member) -> silentSince.containsKey(member.peer()))
                 .thenComparing(member -> !member.isActiveWorker())
                 .thenComparing(member -> member.peer().host().equals(self.host()))
+                .thenComparing(member -> lateSince.containsKey(member.peer()))
                 .thenComparing(member -> ShardAssignment.hash(self.name() + " " + member.name())))
         .map(Member::peer)
         .orElse(null);

@@ -3,8 +3,10 @@ package dev.lanternfish.calls.send;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.composite.CompositeMeterRegistry;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import java.time.Duration;
@@ -27,6 +29,7 @@ final class GatewayMeters {
    */
   private static final int[] USUAL_STATUSES = {200, 400, 401, 403, 404, 429, 500, 502, 503, 504};
 
+  private final MeterRegistry registry;
   private final String gateway;
   private final AtomicLong inFlight;
   private final IntObjectMap<Counter> replies = new IntObjectHashMap<>();
@@ -39,6 +42,8 @@ final class GatewayMeters {
 
   /** {@code inFlight} is the node's count over all gateways. */
   GatewayMeters(String gateway, AtomicLong inFlight) {
+    // Only a rehearsal's gateway has no name, and its requests are nobody's.
+    registry = gateway.isEmpty() ? new CompositeMeterRegistry() : Metrics.globalRegistry;
     this.gateway = gateway;
     this.inFlight = inFlight;
     Arrays.stream(USUAL_STATUSES).forEach(status -> replies(status).increment(0));
@@ -48,18 +53,18 @@ final class GatewayMeters {
             .map(purpose -> purpose.name().toLowerCase(Locale.ROOT))
             .map(purpose -> counter("requests", gateway, "purpose", purpose))
             .toList();
-    throttled = Metrics.counter("lanternfish.gateway.throttled", "gateway", gateway);
+    throttled = registry.counter("lanternfish.gateway.throttled", "gateway", gateway);
     inputTokens = counter("tokens", gateway, "direction", "input");
     outputTokens = counter("tokens", gateway, "direction", "output");
     latency =
         Timer.builder("lanternfish.gateway.latency")
             .tag("gateway", gateway)
             .serviceLevelObjectives(LATENCY_BUCKETS)
-            .register(Metrics.globalRegistry);
+            .register(registry);
   }
 
-  private static Counter counter(String name, String gateway, String tag, String value) {
-    return Metrics.counter("lanternfish.gateway." + name, "gateway", gateway, tag, value);
+  private Counter counter(String name, String gateway, String tag, String value) {
+    return registry.counter("lanternfish.gateway." + name, "gateway", gateway, tag, value);
   }
 
   void sent(SiteTally.Purpose purpose) {

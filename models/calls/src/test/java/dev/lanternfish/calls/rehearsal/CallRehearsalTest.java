@@ -1,4 +1,4 @@
-package dev.lanternfish.calls;
+package dev.lanternfish.calls.rehearsal;
 
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
