@@ -84,9 +84,6 @@ public final class CallService implements ModelCalls, AutoCloseable {
   /** Attachments that have been read take at most one part in so many of the heap. */
   private static final int HEAP_PER_FILE_BYTE = 12;
 
-  /** A coordinator keeps the outcomes of a query that is expected to make at most so many calls. */
-  private static final long MOST_CENTRAL_CALLS = 10_000;
-
   private final Rpc rpc;
   private final Cluster cluster;
   private final ObjectStore store;
@@ -198,13 +195,9 @@ public final class CallService implements ModelCalls, AutoCloseable {
   }
 
   @Override
-  public StatementCalls open(
-      StatementContext statement, long maxHedgesPerSite, long estimatedCalls) {
+  public StatementCalls open(StatementContext statement, long maxHedgesPerSite, boolean central) {
     Ledgers.Open ledger = path.ledgers.open(statement, maxHedgesPerSite);
-    StatementOutcomes directory =
-        !statement.workload().job() && estimatedCalls <= MOST_CENTRAL_CALLS
-            ? centralTables.open()
-            : directories.open(statement);
+    StatementOutcomes directory = central ? centralTables.open() : directories.open(statement);
     return new StatementCalls() {
       @Override
       public StatementOutcomes outcomes() {

@@ -21,9 +21,9 @@ public interface ModelCalls {
    * passes a budget sees its calls fail with 53400.
    *
    * @param maxHedgesPerSite the part of a LIMIT's slack left for hedges, else Long.MAX_VALUE
-   * @param estimatedCalls decides where its outcomes are kept
+   * @param central whether this node keeps its outcomes, which then end with this node
    */
-  StatementCalls open(StatementContext statement, long maxHedgesPerSite, long estimatedCalls);
+  StatementCalls open(StatementContext statement, long maxHedgesPerSite, boolean central);
 
   /** Has a worker pinged for some seconds, since a small statement needs it. */
   default void watch(Peer worker) {}

@@ -226,7 +226,7 @@ abstract class CallsFixture {
           new StatementContext(
               id, "coordinator", "ana", job, Instant.now(), ZoneOffset.UTC, settings);
       grant = control.leases.grant(id);
-      calls = coordinator.calls.open(context, maxHedges, Long.MAX_VALUE);
+      calls = coordinator.calls.open(context, maxHedges, false);
       caller = coordinator.calls.caller(context, calls.outcomes().epoch().id());
       statements.add(this);
     }

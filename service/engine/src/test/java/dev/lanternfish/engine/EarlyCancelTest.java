@@ -176,7 +176,7 @@ class EarlyCancelTest {
     }
 
     @Override
-    public StatementCalls open(StatementContext statement, long maxHedges, long estimatedCalls) {
+    public StatementCalls open(StatementContext statement, long maxHedges, boolean central) {
       throw new UnsupportedOperationException();
     }
 

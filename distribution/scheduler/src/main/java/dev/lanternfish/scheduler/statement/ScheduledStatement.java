@@ -48,6 +48,9 @@ final class ScheduledStatement {
   /** Hedges get half of a LIMIT's slack, but no more than this and an eighth of it. */
   private static final int HEDGE_SLACK = 128;
 
+  /** A coordinator keeps the outcomes of a query that is expected to make at most so many calls. */
+  private static final long MOST_CENTRAL_CALLS = 10_000;
+
   final Scheduler scheduler;
   final NodeServices node;
   final DistributedPlan plan;
@@ -131,8 +134,11 @@ final class ScheduledStatement {
     }
     if (callsModels()) {
       boolean limited = !plan.limitedSites().isEmpty() || isPaced();
-      StatementCalls books =
-          node.calls().open(context, limited ? hedgeSlack : Long.MAX_VALUE, plan.estimatedCalls());
+      boolean few =
+          !workload().job()
+              && submitter.pieces().isEmpty()
+              && plan.estimatedCalls() <= MOST_CENTRAL_CALLS;
+      StatementCalls books = node.calls().open(context, limited ? hedgeSlack : Long.MAX_VALUE, few);
       calls = books;
     }
   }

@@ -126,7 +126,7 @@ public final class WarmUp {
             Instant.now(),
             ZoneOffset.UTC,
             ModelSettings.DEFAULT);
-    try (StatementCalls books = calls.open(statement, Long.MAX_VALUE, CALLS_PER_STATEMENT);
+    try (StatementCalls books = calls.open(statement, Long.MAX_VALUE, !job);
         ModelCaller caller = calls.caller(statement, books.outcomes().epoch().id())) {
       List<CompletableFuture<Answer>> answers =
           IntStream.range(first, first + CALLS_PER_STATEMENT)
