@@ -103,6 +103,7 @@ public final class Coordinator implements Backend, AutoCloseable {
   private final SpendingMeters spendingMeters = new SpendingMeters();
   private final Sessions sessions;
   private final Revocations revocations;
+  private final CatalogWatch watch;
   private final Logins logins;
   private final List<Periodic> tasks = new CopyOnWriteArrayList<>();
 
@@ -153,6 +154,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     jobMeters = new JobMeters(jobs);
     sessions = new Sessions(services, jobs);
     revocations = new Revocations(services, sessions);
+    watch = new CatalogWatch(services, jobs, revocations::enforce);
   }
 
   private record Planning(Storage storage, Membership membership) implements Planner.Environment {
@@ -200,8 +202,8 @@ public final class Coordinator implements Backend, AutoCloseable {
     lostCommits.introduce();
     lostCommits.settle();
     tasks.add(new Periodic("settle-lost-commits", LIMIT_INTERVAL, lostCommits::settle));
-    tasks.add(new Periodic("run-jobs", Jobs.INTERVAL, jobs::reconcile));
-    tasks.add(new Periodic("confirm-jobs", Jobs.INTERVAL, jobs::confirmWithoutStore));
+    tasks.add(new Periodic("follow-catalog", CatalogWatch.INTERVAL, watch::follow));
+    tasks.add(new Periodic("ask-for-catalog", CatalogWatch.INTERVAL, watch::followWithoutStore));
     tasks.add(new Periodic("watch-job-holders", Jobs.INTERVAL, jobs::watchHolders));
     tasks.add(new Periodic("start-scheduled-jobs", Schedules.INTERVAL, this::startScheduledJobs));
     tasks.add(new Periodic("drive-batches", BatchDriver.INTERVAL, this::driveBatches));
@@ -212,9 +214,6 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("renew-budgets", LIMIT_INTERVAL, jobs::renewBudgets));
     tasks.add(new Periodic("save-usage", SAVE_INTERVAL, services.usage()::save));
     tasks.add(new Periodic("enforce-revocations", Revocations.INTERVAL, revocations::enforce));
-    tasks.add(
-        new Periodic(
-            "ask-for-revocations", Revocations.INTERVAL, revocations::enforceWithoutStore));
     tasks.add(new Periodic("look-for-sessions", SAVE_INTERVAL, sessions::noteClaims));
     tasks.add(new Periodic("save-records", AuditLog.FLUSH_INTERVAL, services.audit()::save));
     tasks.add(new Periodic("tidy-records", CLEANING_INTERVAL, this::tidyRecords));

@@ -12,17 +12,9 @@ import java.util.Comparator;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
-/**
- * Ends the sessions and statements that the newest catalog no longer allows. A coordinator that
- * cannot read the store asks the others, since they may still be committing.
- */
+/** Ends the sessions and statements that the newest catalog no longer allows. */
 final class Revocations {
   static final Duration INTERVAL = Duration.ofSeconds(1);
-
-  /** Takes the asker's version, and answers with nothing unless there is a newer one. */
-  private static final Method<Long, CatalogSnapshot.Difference[]> NEWER =
-      new Method<>(
-          "catalog.newer", Long.class, CatalogSnapshot.Difference[].class, Coordinators.TIMEOUT);
 
   private final Services services;
   private final Sessions sessions;
@@ -30,39 +22,14 @@ final class Revocations {
   Revocations(Services services, Sessions sessions) {
     this.services = services;
     this.sessions = sessions;
-    services
-        .coordinators()
-        .answer(
-            NEWER,
-            version ->
-                Stream.of(services.catalog().cached())
-                    .filter(own -> own.version() > version)
-                    .map(own -> own.since(version))
-                    .toArray(CatalogSnapshot.Difference[]::new));
   }
 
+  /** Goes by the catalog in memory, which {@link CatalogWatch} keeps new. */
   void enforce() {
-    enforce(services.catalog().snapshot());
+    enforce(services.catalog().cached());
   }
 
-  /** Does not block. */
-  void enforceWithoutStore() {
-    if (services.catalog().silence().compareTo(INTERVAL) < 0) {
-      return;
-    }
-    CatalogSnapshot own = services.catalog().cached();
-    for (Peer peer : services.coordinators().peers()) {
-      var _ =
-          services
-              .coordinators()
-              .call(peer, NEWER, own.version())
-              .thenAcceptAsync(
-                  newer -> Stream.of(newer).map(own::with).forEach(this::enforce),
-                  Thread::startVirtualThread);
-    }
-  }
-
-  private void enforce(CatalogSnapshot known) {
+  void enforce(CatalogSnapshot known) {
     // A session or a statement may have been allowed by a later catalog meanwhile.
     Supplier<CatalogSnapshot> newest =
         () ->

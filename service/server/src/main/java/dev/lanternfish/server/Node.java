@@ -219,7 +219,7 @@ public final class Node implements AutoCloseable {
       endpoints.serveConsole(new Console(coordinator, history, cluster.membership(), rpc));
     }
     Runnable readStore = () -> storage.store().probe(catalog::checkStore);
-    endpoints.readyUnless(own(new Readiness(cluster.membership(), readStore, tls))::obstacle);
+    endpoints.readyUnless(own(new Readiness(cluster.membership(), readStore, storage::storeSilence, tls))::obstacle);
     LOG.info(
         "{} serves nodes on port {} and HTTP on {}{}",
         config.name(),

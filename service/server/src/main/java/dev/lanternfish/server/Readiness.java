@@ -1,5 +1,7 @@
 package dev.lanternfish.server;
 
+import com.google.common.collect.Comparators;
+import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.coordination.Periodic;
@@ -21,19 +23,34 @@ import org.slf4j.LoggerFactory;
 final class Readiness implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Readiness.class);
   private static final Duration PROBE_PAUSE = Duration.ofSeconds(3);
-  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(15);
+
+  /** The store's gate forgets the best delay after two minutes. */
+  private static final Duration LONGEST_PAUSE = Duration.ofSeconds(90);
+
+  private static final Duration LONGEST_SILENCE = Duration.ofSeconds(12);
 
   private final Membership membership;
   private final @Nullable Supplier<ServerTls> tls;
   private final Timer probes = Metrics.timer("lanternfish.store.probe");
   private final Periodic probing;
-  private volatile long answeredNanos = System.nanoTime();
+  private long probedNanos = System.nanoTime() - LONGEST_PAUSE.toNanos();
+
+  /** When the probe began that is under way, or null. */
+  private volatile @Nullable Long askedNanos;
+
   private volatile boolean refused;
 
-  Readiness(Membership membership, Runnable readStore, @Nullable Supplier<ServerTls> tls) {
+  /**
+   * @param silence for how long the node's other requests have waited for the store
+   */
+  Readiness(Membership membership, Runnable readStore, Supplier<Duration> silence, @Nullable Supplier<ServerTls> tls) {
     this.membership = membership;
     this.tls = tls;
-    probing = new Periodic("probe-store", PROBE_PAUSE, () -> probe(readStore));
+    probing = new Periodic("probe-store", PROBE_PAUSE, () -> {
+ if (isProbeDue(silence.get())) {
+ probe(readStore);
+ }
+ });
     Gauge.builder("lanternfish.store.up", () -> readsStore() ? 1 : 0)
         .register(Metrics.globalRegistry);
   }
@@ -53,19 +70,35 @@ final class Readiness implements AutoCloseable {
   }
 
   private boolean readsStore() {
-    return !refused && System.nanoTime() - answeredNanos < LONGEST_SILENCE.toNanos();
+    return !refused && !(askedNanos instanceof Long asked && System.nanoTime() - asked >= LONGEST_SILENCE.toNanos());
+  }
+
+  /**
+   * All workers together probe about once a second, unless they have cause for doubt. Clients choose
+   * a coordinator by its readiness, so that never waits.
+   */
+  private boolean isProbeDue(Duration silence) {
+    Duration pause =
+        Comparators.min(Duration.ofSeconds(membership.activeWorkers().size()), LONGEST_PAUSE);
+    return refused
+        || silence.compareTo(PROBE_PAUSE) >= 0
+        || membership.self().role() == Member.Role.COORDINATOR
+        || System.nanoTime() - probedNanos >= pause.toNanos();
   }
 
   private void probe(Runnable readStore) {
+    askedNanos = System.nanoTime();
     try {
       probes.record(readStore);
-      answeredNanos = System.nanoTime();
       refused = false;
     } catch (SqlException e) {
       if (!refused) {
         LOG.warn("Not ready, since the store cannot be read: {}", e.getMessage());
       }
       refused = true;
+    } finally {
+      probedNanos = System.nanoTime();
+      askedNanos = null;
     }
   }
 

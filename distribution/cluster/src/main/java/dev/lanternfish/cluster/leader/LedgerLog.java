@@ -20,6 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -135,9 +136,8 @@ public final class LedgerLog {
         .background(
             () -> {
               if (store.swap(floorKey, floor, Long.toString(to))) {
-                for (long old = Math.max(1, from); old < to - SPARE; old++) {
-                  store.delete(key(old));
-                }
+                store.deleteAll(
+                    LongStream.range(Math.max(1, from), to - SPARE).mapToObj(this::key).toList());
               }
               return true;
             })

@@ -146,6 +146,10 @@ public final class StatementTracker {
     recorder.rollBackUncommittedWrites();
   }
 
+  public boolean anyIsRunning() {
+    return !running.isEmpty();
+  }
+
   /** Cancels the statements, cursors and jobs that need something that has been revoked. */
   public void cancelRevoked(Supplier<CatalogSnapshot> newest) {
     running.keySet().forEach(each -> each.cancelUnlessAllowed(newest));

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.catalog.CatalogView;
@@ -23,7 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.stream.LongStream;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +34,8 @@ import org.slf4j.LoggerFactory;
  */
 public final class Jobs {
   /**
-   * How often {@link #reconcile}, {@link #confirmWithoutStore} and {@link #watchHolders} must be
-   * called.
+   * How often {@link #watchHolders} must be called, and {@link #reconcile} while it {@link
+   * #hasOwnWork}.
    */
   public static final Duration INTERVAL = Duration.ofMillis(300);
 
@@ -57,8 +58,8 @@ public final class Jobs {
   private static final Method<String, Boolean> CHANGED =
       new Method<>("jobs.changed", String.class, Boolean.class, Duration.ofSeconds(5));
 
-  private static final Method<Boolean, Long> VERSION =
-      new Method<>("jobs.version", Boolean.class, Long.class, Coordinators.TIMEOUT);
+  /** The runs that still held their jobs in the newest catalog at some time. */
+  private record Vouched(long nanos, Set<String> runs) {}
 
   private final Services services;
   private final Map<String, JobRun> runs = new ConcurrentHashMap<>();
@@ -66,12 +67,11 @@ public final class Jobs {
   private final ProgressSaver saver = new ProgressSaver(this::saveProgress);
   private final Takeovers takeovers = new Takeovers(System::nanoTime);
   private volatile long confirmedNanos = System.nanoTime() - FRESHNESS.toNanos();
-  private volatile long vouchedNanos = confirmedNanos;
+  private volatile Vouched vouched = new Vouched(confirmedNanos, Set.of());
 
   /** When it last heard of a change that it could not read. */
   private volatile long doubtedNanos = confirmedNanos;
 
-  private volatile long appliedVersion = -1;
   private long listedVersion = -1;
   private List<JobEntry> running = List.of();
   private volatile boolean closed;
@@ -86,7 +86,6 @@ public final class Jobs {
     services.coordinators().answer(RUNNING, _ -> shown());
     services.coordinators().answer(CANCELS, _ -> cancels.unrecorded());
     services.coordinators().answer(CHANGED, this::applyChange);
-    services.coordinators().answer(VERSION, _ -> services.catalog().cached().version());
   }
 
   /** Reads the catalog, stops the runs that lost their jobs, and starts those that are missing. */
@@ -99,38 +98,61 @@ public final class Jobs {
   }
 
   /** Acts on the newest catalog that this coordinator has. */
-  private synchronized void apply() {
+  public synchronized void apply() {
     List<JobEntry> held = runningJobs().stream().filter(this::isOurs).toList();
+    Map<String, JobEntry> byName = Maps.uniqueIndex(held, JobEntry::name);
     for (JobRun run : runs.values()) {
-      if (held.stream().noneMatch(job -> job.isHeldBy(run.job()))) {
+      if (!(byName.get(run.job().name()) instanceof JobEntry job && job.isHeldBy(run.job()))) {
         run.stop(JobEntry.superseded());
         if (!run.isAlive()) {
           runs.remove(run.job().name());
         }
       }
     }
-    appliedVersion = listedVersion;
     if (!closed) {
       held.forEach(this::ensureRunning);
     }
   }
 
+  /** Whether it has a job to run, or a cancel to record. */
+  public boolean hasOwnWork() {
+    return !runs.isEmpty()
+        || cancels.unrecorded().length > 0
+        || runningJobs().stream().anyMatch(this::isOurs);
+  }
+
+  /** On any coordinator. */
+  public boolean anyIsRunning() {
+    return !runningJobs().isEmpty();
+  }
+
+  /** Whether a {@link #reconcile} that began in the last while has ended. */
+  public boolean wasReconciledWithin(Duration time) {
+    return System.nanoTime() - confirmedNanos < time.toNanos();
+  }
+
+  /** Whether runs will soon pause, since the store has been slow to answer. */
+  public boolean awaitsConfirmation() {
+    return !runs.isEmpty() && !wasReconciledWithin(INTERVAL.multipliedBy(2));
+  }
+
   /**
-   * Keeps the calls going while the store does not answer. Only coordinators commit, so if none of
-   * them knows a newer catalog, nothing has been cancelled or revoked.
+   * Keeps the calls going while the store does not answer.
+   *
+   * @param newest no coordinator had a later one when it was asked, and its revocations are enforced
    */
-  public void confirmWithoutStore() {
-    long asked = System.nanoTime();
-    if (runs.isEmpty() || asked - confirmedNanos < INTERVAL.multipliedBy(2).toNanos()) {
-      return;
-    }
+  public synchronized void confirmBy(CatalogSnapshot newest, long askedNanos) {
     apply();
-    long applied = appliedVersion;
-    Coordinators coordinators = services.coordinators();
-    var versions =
-        coordinators.peers().stream().map(peer -> coordinators.ask(peer, VERSION, true)).toList();
-    if (versions.stream().allMatch(known -> known.join().orElse(Long.MAX_VALUE) <= applied)) {
-      vouchedNanos = asked;
+    if (askedNanos - vouched.nanos() > 0) {
+      var catalog = new CatalogView(newest);
+      vouched =
+          new Vouched(
+              askedNanos,
+              runs.values().stream()
+                  .map(JobRun::job)
+                  .filter(job -> job.held(catalog).isPresent())
+                  .map(JobEntry::run)
+                  .collect(Collectors.toSet()));
     }
   }
 
@@ -139,7 +161,7 @@ public final class Jobs {
     Coordinators coordinators = services.coordinators();
     List<JobEntry> others = runningJobs().stream().filter(job -> !isOurs(job)).toList();
     others.stream().map(JobEntry::holder).distinct().forEach(this::askForClaims);
-    if (!runningJobs().isEmpty()) {
+    if (anyIsRunning()) {
       Sets.difference(coordinators.peers(), Set.of(coordinators.self()))
           .forEach(
               peer ->
@@ -149,7 +171,7 @@ public final class Jobs {
     }
     // While the store is down nobody claims a job, and that is no holder's fault. To a
     // coordinator that is cut off, every holder seems dead.
-    if (closed || !readsCatalog() || coordinators.isCutOff()) {
+    if (closed || !wasReconciledWithin(FRESHNESS) || coordinators.isCutOff()) {
       takeovers.excuseLiveHolders();
       return;
     }
@@ -280,7 +302,7 @@ public final class Jobs {
               services,
               last != null && job.isHeldBy(last.job()) ? job.updatedBy(last.report()) : job,
               catalog.require(JobDefinition.KEYSPACE, job.name()),
-              this::isFresh));
+              () -> isFresh(job)));
     }
   }
 
@@ -337,14 +359,13 @@ public final class Jobs {
         .toArray(JobEntry[]::new);
   }
 
-  private boolean isFresh() {
-    return LongStream.of(confirmedNanos, vouchedNanos)
-        .anyMatch(
-            known -> known - doubtedNanos > 0 && System.nanoTime() - known < FRESHNESS.toNanos());
+  private boolean isFresh(JobEntry job) {
+    Vouched last = vouched;
+    return isRecent(confirmedNanos) || (isRecent(last.nanos()) && last.runs().contains(job.run()));
   }
 
-  private boolean readsCatalog() {
-    return System.nanoTime() - confirmedNanos < FRESHNESS.toNanos();
+  private boolean isRecent(long knownNanos) {
+    return knownNanos - doubtedNanos > 0 && System.nanoTime() - knownNanos < FRESHNESS.toNanos();
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.job;
 
 import com.google.common.collect.EvictingQueue;
+import com.google.common.collect.Maps;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.net.Peer;
 import java.time.Duration;
@@ -66,7 +67,12 @@ final class Takeovers {
    */
   synchronized List<JobEntry> due(List<JobEntry> jobs, View view) {
     long now = nanoTime.getAsLong();
-    watched.values().removeIf(each -> jobs.stream().noneMatch(job -> job.isHeldBy(each.job)));
+    Map<String, JobEntry> byName = Maps.uniqueIndex(jobs, JobEntry::name);
+    watched
+        .values()
+        .removeIf(
+            each ->
+                !(byName.get(each.job.name()) instanceof JobEntry job && job.isHeldBy(each.job)));
     if (now - lookedNanos > OWN_PAUSE.toNanos()) {
       watched.values().forEach(each -> each.claimedNanos = now);
     }

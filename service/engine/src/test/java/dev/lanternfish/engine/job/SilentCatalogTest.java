@@ -51,7 +51,7 @@ class SilentCatalogTest {
   }
 
   @Test
-  void aHolderSpendsWithoutTheCatalogUntilAnotherCoordinatorKnowsANewerOne() throws Exception {
+  void aHolderSpendsWithoutTheCatalogUntilAnotherCoordinatorKnowsOfACancel() throws Exception {
     try (var holder = new ScriptedCoordinator("holder", withHeldCatalog());
         var other = new ScriptedCoordinator("other", store)) {
       holder.joinAndStart(other);
@@ -65,6 +65,36 @@ class SilentCatalogTest {
         other.change("nightly", entry -> entry.stoppedBy(TrackedStatement.cancelledByUser()));
 
         await().atMost(PATIENCE).until(() -> !job.isFresh());
+      } finally {
+        catalogAnswers.complete(null);
+      }
+    }
+  }
+
+  @Test
+  void aCommitThatTheHolderCannotReadStopsOnlyTheJobsThatItCancelsOrRevokes() throws Exception {
+    try (var holder = new ScriptedCoordinator("holder", withHeldCatalog());
+        var other = new ScriptedCoordinator("other", store)) {
+      holder.joinAndStart(other);
+      holder.run("CREATE USER ann");
+      holder.run("CREATE TABLE t (n int)");
+      holder.run("GRANT ALL ON t TO ann");
+      holder.run("SUBMIT JOB kept AS CREATE TABLE a AS SELECT generate_series(1, 9)");
+      Submitter kept = holder.nextPlan().submitter;
+      holder.run("SUBMIT JOB cancelled AS CREATE TABLE b AS SELECT generate_series(1, 9)");
+      Submitter cancelled = holder.nextPlan().submitter;
+      try (LocalSession ann = holder.coordinator.openLocal("ann", "test")) {
+        ann.query("SUBMIT JOB revoked AS INSERT INTO t SELECT generate_series(1, 9)");
+      }
+      ScriptedCoordinator.Plan revoked = holder.nextPlan();
+      catalogAnswers = new CompletableFuture<>();
+      try {
+        await().atMost(PATIENCE).until(() -> holder.catalog.silence().toSeconds() >= 1);
+        other.change("cancelled", entry -> entry.stoppedBy(TrackedStatement.cancelledByUser()));
+        other.run("REVOKE ALL ON t FROM ann");
+
+        await().atMost(PATIENCE).until(() -> !cancelled.isFresh() && revoked.end.isDone());
+        await().atMost(PATIENCE).until(kept::isFresh);
       } finally {
         catalogAnswers.complete(null);
       }
