@@ -406,9 +406,16 @@ public final class Coordinator implements Backend, AutoCloseable {
   }
 
   private void cleanUp() {
-    // Each coordinator collects, since that also renews the pin on what its own statements read.
-    Chores.runAll(
-        this::cleanUpIfLeader, new LastSteps(services)::take, services.tables()::collectGarbage);
+    Chores.runAll(this::cleanUpIfLeader, new LastSteps(services)::take, this::collectOrRenewPin);
+  }
+
+  /** A collection lists every file, so only one coordinator makes it. It renews that one's pin. */
+  private void collectOrRenewPin() {
+    if (services.coordinators().isLeader()) {
+      services.tables().collectGarbage();
+    } else {
+      services.tables().renewPin();
+    }
   }
 
   private void cleanUpIfLeader() {

@@ -8,8 +8,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Upkeep in which one part's failure must not hold up the others, however long it lasts. */
 public final class Chores {
-  private static final int DELETES_FOR_A_CHECK = 128;
-
   private Chores() {}
 
   /** Runs them all in order, and then throws the first failure. */
@@ -24,34 +22,6 @@ public final class Chores {
     }
     if (!failures.isEmpty()) {
       throw failures.getFirst();
-    }
-  }
-
-  /** Deletes what the store allows, and then throws its first refusal. An outage ends it sooner. */
-  public static void deleteAll(ObjectStore store, List<String> keys) {
-    deleteAll(store, keys, () -> {});
-  }
-
-  /** The same, with a check that runs before each few deletes, and ends them if it throws. */
-  public static void deleteAll(ObjectStore store, List<String> keys, Runnable check) {
-    var refusal = new AtomicReference<@Nullable StoreException>();
-    for (List<String> some : Lists.partition(keys, DELETES_FOR_A_CHECK)) {
-      check.run();
-      Requests.forEach(
-          some,
-          key -> {
-            try {
-              store.delete(key);
-            } catch (StoreException e) {
-              if (e.isUnclear()) {
-                throw e;
-              }
-              refusal.compareAndSet(null, e);
-            }
-          });
-    }
-    if (refusal.get() instanceof StoreException first) {
-      throw first;
     }
   }
 }

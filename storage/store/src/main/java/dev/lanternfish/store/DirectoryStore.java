@@ -1,5 +1,6 @@
 package dev.lanternfish.store;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -213,24 +214,37 @@ public final class DirectoryStore implements ObjectStore {
 
   @Override
   public List<Listed> list(String prefix) {
-    return walk(prefix).stream()
-        .filter(object -> !object.key().contains(FileUpload.UNFINISHED))
-        .toList();
+    List<Listed> found = new ArrayList<>();
+    forEachListed(prefix, found::add);
+    found.sort(Comparator.comparing(Listed::key));
+    return found;
+  }
+
+  @Override
+  public void forEachListed(String prefix, Consumer<Listed> action) {
+    walk(
+        prefix,
+        object -> {
+          if (!object.key().contains(FileUpload.UNFINISHED)) {
+            action.accept(object);
+          }
+        });
   }
 
   @Override
   public void discardUploads(String prefix, Predicate<String> keys) {
-    for (Listed object : walk(prefix)) {
-      int suffix = object.key().lastIndexOf(FileUpload.UNFINISHED);
-      if (suffix >= 0 && keys.test(object.key().substring(0, suffix))) {
-        delete(object.key());
-      }
-    }
+    walk(
+        prefix,
+        object -> {
+          int suffix = object.key().lastIndexOf(FileUpload.UNFINISHED);
+          if (suffix >= 0 && keys.test(object.key().substring(0, suffix))) {
+            delete(object.key());
+          }
+        });
   }
 
-  private List<Listed> walk(String prefix) {
+  private void walk(String prefix, Consumer<Listed> action) {
     Path directory = path(prefix.substring(0, prefix.lastIndexOf('/') + 1));
-    List<Listed> found = new ArrayList<>();
     try {
       Files.walkFileTree(
           directory,
@@ -253,7 +267,7 @@ public final class DirectoryStore implements ObjectStore {
                 if (key(path).startsWith(prefix)
                     && (attributes.isRegularFile()
                         || (attributes.isSymbolicLink() && !namesDeletedNeighbor(path)))) {
-                  found.add(listed(path, attributes));
+                  action.accept(listed(path, attributes));
                 }
               } catch (IOException e) {
                 return visitFileFailed(path, e);
@@ -272,8 +286,6 @@ public final class DirectoryStore implements ObjectStore {
     } catch (IOException e) {
       throw failure("list", directory, e);
     }
-    found.sort(Comparator.comparing(Listed::key));
-    return found;
   }
 
   /** Such a link, as {@code latest} often is, stands for nothing that its folder still has. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.store;
 
+import java.util.function.Consumer;
 import dev.lanternfish.core.SqlState;
 import java.io.OutputStream;
 import java.time.Instant;
@@ -102,6 +103,14 @@ public interface ObjectStore extends AutoCloseable {
 
   /** The objects whose keys start with the prefix, at any depth, in key order. */
   List<Listed> list(String prefix);
+
+  /**
+   * Visits the same objects in any order, with bounded memory. The action may delete those that it
+   * has been given.
+   */
+  default void forEachListed(String prefix, Consumer<Listed> action) {
+    list(prefix).forEach(action);
+  }
 
   /** Removes an object or a cell, if there is one. */
   void delete(String key);

@@ -1,5 +1,6 @@
 package dev.lanternfish.store;
 
+import java.util.stream.Stream;
 import dev.lanternfish.core.statement.Requester;
 import java.util.Collection;
 import java.util.List;
@@ -15,14 +16,29 @@ public final class Requests {
 
   /** The results, in order. A failure is thrown only once no request is under way. */
   public static <T, R> List<R> map(Collection<T> items, Function<? super T, R> request) {
+    return items.size() <= 1
+        ? items.stream().map(request).toList()
+        : sideBySide(items.stream(), AT_ONCE, request).toList();
+  }
+
+  /** Takes each item from the stream only once there is room for its request. */
+  static <T> void forEach(Stream<T> items, int atOnce, Consumer<? super T> request) {
+    sideBySide(
+            items,
+            atOnce,
+            item -> {
+              request.accept(item);
+              return true;
+            })
+        .forEach(_ -> {});
+  }
+
+  private static <T, R> Stream<R> sideBySide(
+      Stream<T> items, int atOnce, Function<? super T, R> request) {
     Requester requester = Requester.current().orElse(null);
     Function<T, R> onBehalf =
         item -> requester == null ? request.apply(item) : requester.call(() -> request.apply(item));
-    return items.size() <= 1
-        ? items.stream().map(request).toList()
-        : items.stream()
-            .gather(Gatherers.<T, R>mapConcurrent(AT_ONCE, Impatience.passedOnTo(onBehalf)))
-            .toList();
+    return items.gather(Gatherers.<T, R>mapConcurrent(atOnce, Impatience.passedOnTo(onBehalf)));
   }
 
   public static <T> void forEach(Collection<T> items, Consumer<? super T> request) {

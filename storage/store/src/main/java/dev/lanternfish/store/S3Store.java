@@ -1,5 +1,9 @@
 package dev.lanternfish.store;
 
+import software.amazon.awssdk.services.s3.paginators.ListObjectsV2Iterable;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.S3Object;
+import java.util.Iterator;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.Objects.requireNonNullElse;
 
@@ -268,27 +272,36 @@ public final class S3Store implements ObjectStore {
 
   @Override
   public List<Listed> list(String keyPrefix) {
-    Supplier<List<Listed>> listing =
+    return listing(
+        keyPrefix,
         () ->
-            client
-                // XML cannot hold every character of a key. The client decodes them.
-                .listObjectsV2Paginator(
-                    list ->
-                        list.bucket(bucket)
-                            .prefix(prefix + keyPrefix)
-                            .encodingType(EncodingType.URL))
-                .contents()
-                .stream()
-                .map(
-                    found ->
-                        new Listed(
-                            relative(found.key()),
-                            found.size(),
-                            found.lastModified(),
-                            tag(found.eTag())))
+            pages(keyPrefix).contents().stream()
+                .map(this::listed)
                 // Not every S3 service lists in order.
                 .sorted(Comparator.comparing(Listed::key))
-                .toList();
+                .toList());
+  }
+
+  /** Each page takes a turn of its own, since the action may take long. */
+  @Override
+  public void forEachListed(String keyPrefix, Consumer<Listed> action) {
+    Iterator<ListObjectsV2Response> pages = pages(keyPrefix).iterator();
+    while (pages.hasNext()) {
+      listing(keyPrefix, pages::next).contents().stream().map(this::listed).forEach(action);
+    }
+  }
+
+  private ListObjectsV2Iterable pages(String keyPrefix) {
+    // XML cannot hold every character of a key. The client decodes them.
+    return client.listObjectsV2Paginator(
+        list -> list.bucket(bucket).prefix(prefix + keyPrefix).encodingType(EncodingType.URL));
+  }
+
+  private Listed listed(S3Object found) {
+    return new Listed(relative(found.key()), found.size(), found.lastModified(), tag(found.eTag()));
+  }
+
+  private <T> T listing(String keyPrefix, Supplier<T> listing) {
     return request("list", uri(keyPrefix), () -> gate == null ? listing.get() : gate.list(listing));
   }
 
@@ -307,7 +320,7 @@ public final class S3Store implements ObjectStore {
   public void deleteAll(List<String> keys) {
     for (List<String> some : Lists.partition(keys, KEYS_PER_DELETE)) {
       if (!request("delete", uri(some.getFirst()), () -> deleteInBulk(some))) {
-        some.forEach(this::delete);
+        Requests.forEach(some, this::delete);
       }
     }
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.store;
 
+import java.util.function.Consumer;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.Metrics;
 import java.time.Duration;
@@ -162,6 +163,11 @@ public final class WatchedStore implements ObjectStore {
   @Override
   public List<Listed> list(String prefix) {
     return store.list(prefix);
+  }
+
+  @Override
+  public void forEachListed(String prefix, Consumer<Listed> action) {
+    store.forEachListed(prefix, action);
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.lanternfish.store;
 
+import java.util.stream.IntStream;
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -74,6 +76,29 @@ abstract class ObjectStoreContract {
     store.deleteAll(List.of());
     store.deleteAll(List.of("a/b c+é", "a/absent", "a/<&>"));
     assertThat(store.list("a/")).extracting(ObjectStore.Listed::key).containsExactly("a/kept");
+  }
+
+  @Test
+  void objectsAreDeletedWhileTheirListingGoesOnOverItsPages() {
+    List<String> keys = IntStream.range(0, 1200).mapToObj(n -> "a/" + n % 3 + "/" + n).toList();
+    Requests.forEach(keys, key -> store.put(key, ONE));
+    store.put("ab", ONE);
+    List<String> seen = new ArrayList<>();
+
+    Deletions.run(
+        store,
+        delete ->
+            store.forEachListed(
+                "a/",
+                object -> {
+                  seen.add(object.key());
+                  if (!object.key().equals("a/1/1000")) {
+                    delete.accept(object.key());
+                  }
+                }));
+
+    assertThat(seen).containsExactlyInAnyOrderElementsOf(keys);
+    assertThat(store.list("a")).extracting(ObjectStore.Listed::key).containsExactly("a/1/1000", "ab");
   }
 
   @Test

@@ -1,5 +1,9 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.store.Deletions;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.HashMap;
+import java.util.Map;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.Chores;
@@ -36,16 +40,22 @@ import org.slf4j.LoggerFactory;
 final class Collector {
   private static final Logger LOG = LoggerFactory.getLogger(Collector.class);
 
-  /** Our tables' folders that lack the store's mark: from format 1, or from a backup. */
-  private static final String ADOPTED = "collection/adopted";
-
-  private record Adopted(Set<String> folders) {}
-
   private final Catalog catalog;
   private final Storage storage;
   private final ObjectStore store;
   private final MetadataFiles files;
   private final CatalogSnapshot newest;
+  private final long formerHorizon;
+  private final long horizon;
+  private final long latestHorizon;
+  private final Map<String, Long> horizons = new HashMap<>();
+
+  /** The versions that jobs have pinned. */
+  private final Set<Long> pinned;
+
+  private final AdoptedFolders adopted;
+
+  /** It grows with the tables' files, and not with their commits. */
   private final Set<String> needed = new HashSet<>();
 
   /** The folders of the tables that some version needs. */
@@ -58,12 +68,17 @@ final class Collector {
   private final Set<String> unexplained = new HashSet<>();
 
   /** Takes a version that the caller has just won, which alone proves that it is the newest. */
-  Collector(Catalog catalog, Storage storage, CatalogSnapshot newest) {
+  Collector(Catalog catalog, Storage storage, CatalogSnapshot newest, long formerHorizon) {
     this.catalog = catalog;
     this.storage = storage;
     this.store = storage.store();
     this.files = storage.metadata();
     this.newest = newest;
+    this.formerHorizon = formerHorizon;
+    horizon = Retention.horizon(newest);
+    latestHorizon = Retention.latestHorizon(newest);
+    pinned = Retention.pins(newest).stream().map(Pin::version).collect(Collectors.toSet());
+    adopted = new AdoptedFolders(catalog, newest, this::namedFolders);
   }
 
   /**
@@ -75,67 +90,91 @@ final class Collector {
    */
   record Swept(CatalogSnapshot catalog, int files, Set<String> unreadable, boolean copiesErased) {}
 
-  Swept sweep(long formerHorizon) {
-    FreedVersions freed = FreedVersions.since(formerHorizon, newest, catalog, store);
-    List<Replaced<TableEntry>> replaced = freed.tables();
-    TableEntry.all(newest).forEach(this::keep);
-    needed.addAll(DerivedFiles.roots(newest));
-    replaced.forEach(this::keepIfRetained);
-    Retention.pins(newest).forEach(this::keep);
-    keepLoadRecords(freed.segments());
-    Retention.held(newest).forEach(version -> keep(version.table()));
-
-    String mark = FileNames.storeMark(newest);
-    Set<String> adopted =
-        Stream.of(
-                adopted(newest).stream(),
-                kept.stream(),
-                replaced.stream().map(old -> old.value().folder()))
-            .flatMap(folders -> folders)
-            .filter(folder -> !folder.startsWith(mark))
-            .collect(Collectors.toSet());
-    Set<Long> pinned =
-        Retention.pins(newest).stream().map(Pin::version).collect(Collectors.toSet());
-    // No VACUUM can name a table that was never committed, so any one clears it away.
-    long latest = Retention.latestHorizon(newest);
-    Predicate<String> unneeded =
-        key ->
-            !needed.contains(key)
-                && FileNames.parse(key)
-                    .filter(
-                        file -> file.folder().startsWith(mark) || adopted.contains(file.folder()))
-                    .filter(file -> !unreadable.contains(file.folder()))
-                    .filter(file -> !unexplained.contains(file.folder()))
-                    .filter(file -> !pinned.contains(file.catalogVersion()) || !mayBeAJobs(file))
-                    .filter(
-                        file ->
-                            file.catalogVersion()
-                                < (isUncommitted(file)
-                                    ? latest
-                                    : Retention.horizon(newest, file.folder())))
-                    .isPresent();
-
-    Predicate<String> garbage =
-        key ->
-            unneeded.test(DerivedFiles.rootOf(key).orElse(key))
-                || DerivedFiles.sourceOf(key).filter(unneeded).isPresent();
-    List<String> all = store.list(FileNames.ROOT).stream().map(ObjectStore.Listed::key).toList();
-    rememberAdopted(adopted, all);
-    List<String> keys = all.stream().filter(garbage).toList();
+  Swept sweep() {
+    findNeeded();
+    var deleted = new AtomicInteger();
+    Deletions.Keys garbage =
+        delete -> {
+          store.forEachListed(
+              FileNames.ROOT,
+              file -> {
+                adopted.note(file.key());
+                if (isGarbage(file.key())) {
+                  deleted.incrementAndGet();
+                  delete.accept(file.key());
+                }
+              });
+          adopted.forgetUnseen();
+        };
     var copiesErased = new AtomicBoolean();
     Chores.runAll(
-        () -> copiesErased.set(storage.delete(keys, catalog::snapshot)),
-        () -> store.discardUploads(FileNames.ROOT, garbage),
-        () ->
-            catalog.deleteBookmarks(
-                version -> version < Retention.horizon(newest) && !pinned.contains(version)),
+        () -> copiesErased.set(storage.delete(garbage, catalog::snapshot)),
+        () -> store.discardUploads(FileNames.ROOT, this::isGarbage),
+        () -> catalog.deleteBookmarks(version -> version < horizon && !pinned.contains(version)),
         // One horizon behind, which another coordinator's sweep may still be reading from. The
         // horizon's own entry says how far back the past can be read.
-        () ->
-            catalog.pruneBefore(
-                Math.min(formerHorizon, Math.max(0, Retention.horizon(newest) - 1))));
-    Metrics.counter("lanternfish.collected.files").increment(keys.size());
-    return new Swept(newest, keys.size(), unreadable, copiesErased.get());
+        () -> catalog.pruneBefore(Math.min(formerHorizon, Math.max(0, horizon - 1))));
+    Metrics.counter("lanternfish.collected.files").increment(deleted.get());
+    return new Swept(newest, deleted.get(), unreadable, copiesErased.get());
+  }
+
+  /** A version that was replaced by the horizon keeps nothing, so those commits are not read. */
+  private void findNeeded() {
+    TableEntry.all(newest).forEach(this::keep);
+    needed.addAll(DerivedFiles.roots(newest));
+    // A job needs no record of loads: it chooses its files at once, and commits to the newest.
+    LoadRecord.segmentsIn(newest).forEach(segment -> needed.add(segment.key()));
+    FreedVersions.forgetUpTo(formerHorizon, newest, store);
+    FreedVersions.forEachSince(
+        horizon,
+        newest,
+        catalog,
+        store,
+        freed -> {
+          freed.tables().forEach(this::keepIfRetained);
+          freed.segments().stream()
+              .flatMap(old -> old.value().stream())
+              .filter(key -> FileNames.parse(key).filter(file -> file.catalogVersion() < latestHorizon).isPresent())
+              .forEach(needed::add);
+        });
+    Retention.pins(newest).forEach(this::keep);
+    Retention.held(newest).forEach(version -> keep(version.table()));
+  }
+
+  /** The folders of all tables that are kept, or have been replaced since the last sweep. */
+  private Set<String> namedFolders() {
+    Set<String> folders = new HashSet<>(kept);
+    FreedVersions.forEachSince(
+        formerHorizon,
+        newest,
+        catalog,
+        store,
+        freed -> freed.tables().forEach(old -> folders.add(old.value().folder())));
+    return folders;
+  }
+
+  private boolean isGarbage(String key) {
+    return isUnneeded(DerivedFiles.rootOf(key).orElse(key))
+        || DerivedFiles.sourceOf(key).filter(this::isUnneeded).isPresent();
+  }
+
+  private boolean isUnneeded(String key) {
+    return !needed.contains(key)
+        && FileNames.parse(key)
+            .filter(file -> adopted.isOurs(file.folder()))
+            .filter(file -> !unreadable.contains(file.folder()))
+            .filter(file -> !unexplained.contains(file.folder()))
+            .filter(file -> !pinned.contains(file.catalogVersion()) || !mayBeAJobs(file))
+            // No VACUUM can name a table that was never committed, so any one clears it away.
+            .filter(
+                file ->
+                    file.catalogVersion()
+                        < (isUncommitted(file) ? latestHorizon : horizonOf(file.folder())))
+            .isPresent();
+  }
+
+  private long horizonOf(String folder) {
+    return horizons.computeIfAbsent(folder, _ -> Retention.horizon(newest, folder));
   }
 
   /** A job writes to the tables in its pin, and to those that it has yet to commit. */
@@ -147,46 +186,18 @@ final class Collector {
     return FileNames.isMadeByJob(file.folder()) && !kept.contains(file.folder());
   }
 
-  private static Set<String> adopted(CatalogSnapshot catalog) {
-    return catalog.get(ADOPTED, Adopted.class).map(Adopted::folders).orElse(Set.of());
-  }
-
-  static Change adopt(Set<String> folders) {
-    return Change.NONE.put(ADOPTED, new Adopted(folders));
-  }
-
-  private void rememberAdopted(Set<String> adopted, List<String> keys) {
-    Set<String> inUse =
-        keys.stream()
-            .flatMap(key -> FileNames.parse(key).stream())
-            .map(FileNames.Parts::folder)
-            .filter(adopted::contains)
-            .collect(Collectors.toCollection(TreeSet::new));
-    if (!inUse.equals(adopted(newest))) {
-      catalog.commit(_ -> adopt(inUse));
-    }
-  }
-
-  /** A job needs none: it chooses its files at once, and commits to the newest record. */
-  private void keepLoadRecords(List<Replaced<List<String>>> replaced) {
-    LoadRecord.segmentsIn(newest).forEach(segment -> needed.add(segment.key()));
-    replaced.stream()
-        .filter(old -> old.until() > Retention.horizon(newest))
-        .forEach(old -> needed.addAll(old.value()));
-  }
-
   /**
    * Only files that are named for a version under the horizon are deleted. So a version that
    * brought in no such file need not be read. See journal/collecting-a-fed-table.md.
    */
   private void keepIfRetained(Replaced<TableEntry> old) {
     TableEntry table = old.value();
-    long horizon = Retention.horizon(newest, table.folder());
-    if (old.until() <= horizon) {
+    long own = horizonOf(table.folder());
+    if (old.until() <= own) {
       return;
     }
     kept.add(table.folder());
-    if (old.since() <= horizon || table.oldestNewFile() < horizon) {
+    if (old.since() <= own || table.oldestNewFile() < own) {
       keep(table);
     }
   }

@@ -1,5 +1,8 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.store.catalog.Commit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Requests;
@@ -30,62 +33,98 @@ record FreedVersions(List<Replaced<TableEntry>> tables, List<Replaced<List<Strin
   private static final Logger LOG = LoggerFactory.getLogger(FreedVersions.class);
   private static final String FOLDER = "catalog/freed/";
   private static final Pattern NAME = Pattern.compile("(\\d{20})-(\\d{20})\\.json");
+  static final int COMMITS_PER_RECORD = 10_000;
 
   /** A stored record, of the commits after one version and up to another. */
   private record Stored(String key, long after, long upTo) {}
 
-  /** Those of the commits after a version. Deletes the records that end before that. */
-  static FreedVersions since(long version, CatalogSnapshot newest, Catalog log, ObjectStore store) {
-    // A store that is restored in this one's place has another mark, and another history.
-    String prefix = FOLDER + FileNames.storeMark(newest);
-    var all = new FreedVersions(new ArrayList<>(), new ArrayList<>());
-    List<Stored> stored = list(store, prefix);
-    Requests.forEach(
-        stored.stream().filter(each -> each.upTo <= version).toList(),
-        old -> store.delete(old.key));
+  /** Deletes the records that end by a version. */
+  static void forgetUpTo(long version, CatalogSnapshot newest, ObjectStore store) {
+    store.deleteAll(
+        list(store, prefix(newest)).stream()
+            .filter(each -> each.upTo <= version)
+            .map(Stored::key)
+            .toList());
+  }
 
-    List<Stored> wanted = stored.stream().filter(each -> each.upTo > version).toList();
-    List<Optional<FreedVersions>> records = Requests.map(wanted, each -> read(store, each.key));
+  /** Visits those of the commits after a version, in parts of bounded size and in any order. */
+  static void forEachSince(
+      long version,
+      CatalogSnapshot newest,
+      Catalog log,
+      ObjectStore store,
+      Consumer<FreedVersions> action) {
     long reached = version;
-    for (int i = 0; i < wanted.size() && wanted.get(i).after <= reached; i++) {
-      long upTo = Math.min(wanted.get(i).upTo, newest.version());
-      if (upTo > reached && records.get(i).orElse(null) instanceof FreedVersions record) {
-        all.add(record, reached, upTo);
+    for (Stored stored : list(store, prefix(newest))) {
+      long upTo = Math.min(stored.upTo, newest.version());
+      if (stored.after <= reached
+          && upTo > reached
+          && read(store, stored.key).orElse(null) instanceof FreedVersions record) {
+        action.accept(record.between(reached, upTo));
         reached = upTo;
       }
     }
-
-    FreedVersions recent = fromLog(log, reached, newest);
     // Fewer entries are read as fast as their record.
-    if (newest.version() - reached > Requests.AT_ONCE) {
-      write(
-          store,
-          String.format(Locale.ROOT, "%s%020d-%020d.json", prefix, reached, newest.version()),
-          recent);
-    }
-    all.add(recent, reached, newest.version());
-    return all;
+    boolean worthKeeping = newest.version() - reached > Requests.AT_ONCE;
+    fromLog(
+        log,
+        reached,
+        newest,
+        (key, part) -> {
+          if (worthKeeping) {
+            write(store, key, part);
+          }
+          action.accept(part);
+        });
   }
 
-  private void add(FreedVersions more, long after, long upTo) {
+  /** A store that is restored in this one's place has another mark, and another history. */
+  private static String prefix(CatalogSnapshot newest) {
+    return FOLDER + FileNames.storeMark(newest);
+  }
+
+  private FreedVersions between(long after, long upTo) {
     Predicate<Replaced<?>> inRange = old -> old.until() > after && old.until() <= upTo;
-    more.tables.stream().filter(inRange).forEach(tables::add);
-    more.segments.stream().filter(inRange).forEach(segments::add);
+    return new FreedVersions(
+        tables.stream().filter(inRange).toList(), segments.stream().filter(inRange).toList());
   }
 
-  private static FreedVersions fromLog(Catalog log, long after, CatalogSnapshot newest) {
-    var freed = new FreedVersions(new ArrayList<>(), new ArrayList<>());
+  private static void fromLog(
+      Catalog log, long after, CatalogSnapshot newest, BiConsumer<String, FreedVersions> action) {
     log.forEachCommitSince(
         after,
         newest,
-        commit -> {
-          freed.tables.addAll(commit.replaced(TableEntry.PREFIX, TableEntry.class));
-          for (Replaced<LoadRecord> old : commit.replaced(LoadRecord.PREFIX, LoadRecord.class)) {
-            List<String> keys = old.value().segments().stream().map(each -> each.key()).toList();
-            freed.segments.add(new Replaced<>(keys, old.since(), old.until()));
+        new Consumer<>() {
+          private FreedVersions part = empty();
+          private long upTo = newest.version();
+
+          /** The newest come first. */
+          private long before = upTo;
+
+          @Override
+          public void accept(Commit commit) {
+            part.add(commit);
+            before--;
+            if (before == after || upTo - before == COMMITS_PER_RECORD) {
+              String name = String.format(Locale.ROOT, "%020d-%020d.json", before, upTo);
+              action.accept(prefix(newest) + name, part);
+              part = empty();
+              upTo = before;
+            }
           }
         });
-    return freed;
+  }
+
+  private static FreedVersions empty() {
+    return new FreedVersions(new ArrayList<>(), new ArrayList<>());
+  }
+
+  private void add(Commit commit) {
+    tables.addAll(commit.replaced(TableEntry.PREFIX, TableEntry.class));
+    for (Replaced<LoadRecord> old : commit.replaced(LoadRecord.PREFIX, LoadRecord.class)) {
+      List<String> keys = old.value().segments().stream().map(each -> each.key()).toList();
+      segments.add(new Replaced<>(keys, old.since(), old.until()));
+    }
   }
 
   /** In the order of their first commits. */

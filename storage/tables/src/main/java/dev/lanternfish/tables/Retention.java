@@ -304,7 +304,7 @@ public final class Retention {
   public static Change startAt(CatalogSnapshot restored, long version, Set<String> folders) {
     return restored.list(NODE_PINS, Long.class).keySet().stream()
         .map(node -> Change.NONE.delete(NODE_PINS + node))
-        .reduce(Collector.adopt(folders).put(HORIZON, version), Change::and);
+        .reduce(AdoptedFolders.put(folders).put(HORIZON, version), Change::and);
   }
 
   /** A pin of format 1 is a bare version. */

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables;
 
+import java.util.concurrent.atomic.AtomicBoolean;
+import dev.lanternfish.store.Deletions;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
@@ -388,10 +390,18 @@ public final class Storage implements Scanner, AutoCloseable {
    * @return whether every node confirmed that it has erased its copies
    */
   @CanIgnoreReturnValue
-  boolean delete(List<String> keys, Runnable requireOwnStore) {
-    boolean confirmed = eraseCopies.test(keys);
-    Chores.deleteAll(store, keys, requireOwnStore);
-    return confirmed;
+  boolean delete(Deletions.Keys keys, Runnable requireOwnStore) {
+    var confirmed = new AtomicBoolean(true);
+    Deletions.run(
+        store,
+        keys,
+        batch -> {
+          if (!eraseCopies.test(batch)) {
+            confirmed.set(false);
+          }
+          requireOwnStore.run();
+        });
+    return confirmed.get();
   }
 
   /** Frees a folder that no table has, without waiting. What is left goes with a collection. */
@@ -403,7 +413,7 @@ public final class Storage implements Scanner, AutoCloseable {
                 store.list(folder + "/").stream()
                     .map(ObjectStore.Listed::key)
                     .filter(key -> FileNames.parse(key).isPresent())
-                    .toList(),
+                    .toList()::forEach,
                 () -> {});
           } catch (SqlException e) {
             LOG.debug("Left the files in {} for later", folder, e);

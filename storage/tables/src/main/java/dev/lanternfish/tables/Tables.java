@@ -207,7 +207,8 @@ public final class Tables {
 
   /**
    * Protects this coordinator's open transactions for another day, and deletes what has been
-   * garbage for a day or was vacuumed. Every coordinator calls it, at least hourly.
+   * garbage for a day or was vacuumed. Every coordinator calls this or {@link #renewPin}, at least
+   * hourly.
    *
    * @return the number of files deleted
    */
@@ -277,7 +278,7 @@ public final class Tables {
       return Optional.empty();
     }
     try (var _ = TableWork.COLLECTION.begin()) {
-      return Optional.of(new Collector(catalog, storage, after).sweep(former.getAsLong()));
+      return Optional.of(new Collector(catalog, storage, after, former.getAsLong()).sweep());
     }
   }
 

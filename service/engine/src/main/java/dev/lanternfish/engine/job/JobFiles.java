@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.store.Deletions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -232,7 +233,7 @@ final class JobFiles {
     BatchEntry.all(catalog).stream()
         .filter(batch -> !batch.hasEnded())
         .forEach(batch -> unfinished.add(batch.queryId()));
-    Chores.deleteAll(
+    Deletions.run(
         store,
         keys.stream()
             .filter(
@@ -242,6 +243,6 @@ final class JobFiles {
                       && !unfinished.contains(ours.group(1))
                       && UploadNote.settle(services.storage(), key);
                 })
-            .toList());
+            .toList()::forEach);
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.store.catalog;
 
+import dev.lanternfish.store.Deletions;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -287,9 +288,15 @@ final class CatalogLog {
   void deleteUpTo(long floor, long firstOfFormat) {
     List<Long> blanks =
         Stream.of(1L, firstOfFormat).filter(number -> number > 0 && number <= floor).toList();
-    Requests.forEach(
-        numbers(ENTRIES).stream().filter(n -> n <= floor && !blanks.contains(n)).toList(),
-        number -> store.delete(entryKey(number)));
+    Deletions.run(
+        store,
+        delete ->
+            store.forEachListed(
+                ENTRIES,
+                file ->
+                    numberOf(ENTRIES, file)
+                        .filter(number -> number <= floor && !blanks.contains(number))
+                        .ifPresent(_ -> delete.accept(file.key()))));
     spares.deleteUpTo(floor);
     // Also one that is gone, as after an overwrite that was cut off.
     for (long number : blanks) {
@@ -323,11 +330,13 @@ final class CatalogLog {
   }
 
   private List<Long> numbers(String folder) {
-    return store.list(folder).stream()
-        .map(file -> NUMBERED.matcher(file.key().substring(folder.length())))
+    return store.list(folder).stream().flatMap(file -> numberOf(folder, file).stream()).toList();
+  }
+
+  private static Optional<Long> numberOf(String folder, ObjectStore.Listed file) {
+    return Optional.of(NUMBERED.matcher(file.key().substring(folder.length())))
         .filter(Matcher::matches)
-        .map(name -> Long.parseLong(name.group(1)))
-        .toList();
+        .map(name -> Long.parseLong(name.group(1)));
   }
 
   private <T> Optional<T> read(String key, Class<T> type) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.store.catalog;
 
+import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.lanternfish.store.ObjectStore;
@@ -140,6 +141,11 @@ public final class RestoredStore implements ObjectStore {
   @Override
   public List<Listed> list(String prefix) {
     return place.list(outer(prefix)).stream().map(this::inner).toList();
+  }
+
+  @Override
+  public void forEachListed(String prefix, Consumer<Listed> action) {
+    place.forEachListed(outer(prefix), object -> action.accept(inner(object)));
   }
 
   @Override
