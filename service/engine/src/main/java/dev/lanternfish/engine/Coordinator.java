@@ -1,5 +1,6 @@
 package dev.lanternfish.engine;
 
+import dev.lanternfish.engine.job.MergeWorkers;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.calls.batch.BatchTask;
@@ -99,6 +100,7 @@ public final class Coordinator implements Backend, AutoCloseable {
   private final Jobs jobs;
   private final Schedules schedules;
   private final BatchDriver batches;
+  private final AutoOptimizer optimizer;
   private final JobMeters jobMeters;
   private final SpendingMeters spendingMeters = new SpendingMeters();
   private final Sessions sessions;
@@ -151,6 +153,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     coordinators.answer(BatchTask.MAY_SEND, batches::maySend);
     coordinators.answer(
         Lifetimes.GET, _ -> JobEntry.answerLifetimes(new CatalogView(catalog.snapshot())));
+    optimizer = new AutoOptimizer(services, new MergeWorkers(rpc, cluster.membership()));
     jobMeters = new JobMeters(jobs);
     sessions = new Sessions(services, jobs);
     revocations = new Revocations(services, sessions);
@@ -220,7 +223,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("update-metrics", SAVE_INTERVAL, this::updateMetrics));
     tasks.add(new Periodic("follow-jobs", FOLLOW_INTERVAL, jobMeters::follow));
     tasks.add(
-        new Periodic("merge-files", AutoOptimizer.INTERVAL, new AutoOptimizer(services)::runRound));
+        new Periodic("merge-files", AutoOptimizer.INTERVAL, optimizer::runRound));
     tasks.add(
         new Periodic("keep-up-indexes", IndexUpkeep.INTERVAL, new IndexUpkeep(services)::runRound));
     tasks.add(new Periodic("erase-answers", Erasures.INTERVAL, this::eraseAnswers));

@@ -1,5 +1,6 @@
 package dev.lanternfish.server;
 
+import dev.lanternfish.engine.job.MergeWorkers;
 import com.google.common.io.Closer;
 import dev.lanternfish.calls.CallService;
 import dev.lanternfish.calls.flight.VectorSpaceFiles;
@@ -197,6 +198,7 @@ public final class Node implements AutoCloseable {
                   now -> peers.shareAmong(now.activeWorkers().stream().map(Member::peer).toList()));
         }
       }
+      MergeWorkers.serve(rpc, storage::merge);
       drain = this::drainWorker;
       join();
       warmUpIfCallsFlow(directory.spill().resolve("warm-up"), storage.locationFiles());

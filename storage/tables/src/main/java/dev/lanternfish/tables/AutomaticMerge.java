@@ -1,5 +1,8 @@
 package dev.lanternfish.tables;
 
+import java.util.function.Function;
+import dev.lanternfish.tables.spi.WrittenFile;
+import dev.lanternfish.tables.iceberg.MergeTask;
 import dev.lanternfish.core.statement.Requester;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.iceberg.FileMerger;
@@ -16,12 +19,13 @@ public final class AutomaticMerge {
   /**
    * @param quiet as in {@link MergePolicy#choose}
    * @param allowed is asked about the snapshot, and again about the catalog that the commit follows
+   * @param merger writes a file for each task, on any nodes
    * @return false if there was nothing to merge
    * @throws ConflictException if it is not allowed, or another writer changed one of the files
    *     first
    */
   public static boolean run(
-      Tables tables, TableName name, boolean quiet, Predicate<CatalogSnapshot> allowed) {
+      Tables tables, TableName name, boolean quiet, Predicate<CatalogSnapshot> allowed, Function<List<MergeTask>, List<WrittenFile>> merger) {
     Consumer<CatalogSnapshot> check =
         catalog -> {
           if (!allowed.test(catalog)) {
@@ -38,16 +42,13 @@ public final class AutomaticMerge {
       }
 
       try (var _ = TableWork.MERGE.begin()) {
-        FileMerger merger = tables.storage().merger();
         transaction.replace(
             name,
             groups.stream().flatMap(List::stream).map(task -> task.file().location()).toList(),
-            groups.stream()
-                .map(
-                    group ->
-                        Requester.upkeep(
-                            () -> merger.merge(table.source(), table.rewriteTarget(), group)))
-                .toList());
+            merger.apply(
+                groups.stream()
+                    .map(group -> MergeTask.of(table.source(), table.rewriteTarget(), group))
+                    .toList()));
         transaction.require(check);
         transaction.commitMerge(name);
       }

@@ -1,5 +1,8 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.core.statement.Requester;
+import dev.lanternfish.tables.spi.WrittenFile;
+import dev.lanternfish.tables.iceberg.MergeTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import dev.lanternfish.store.Deletions;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -425,8 +428,9 @@ public final class Storage implements Scanner, AutoCloseable {
     return loadedFiles;
   }
 
-  FileMerger merger() {
-    return new FileMerger(locations, metadata, indexFiles, tableScanner);
+  /** Writes the task's file on this thread. */
+  public WrittenFile merge(MergeTask task) {
+    return new FileMerger(locations, metadata, indexFiles, tableScanner).merge(task);
   }
 
   RowFinder rowFinder() {

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.tables.iceberg.MergeTask;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -160,7 +161,7 @@ final class TableMerge {
         new RowRebase(
                 storage.rowFinder(),
                 editor,
-                task -> storage.merger().merge(ours.source(), ours.rewriteTarget(), List.of(task)),
+                task -> storage.merge(MergeTask.of(ours.source(), ours.rewriteTarget(), List.of(task))),
                 versions)
             .run(contested, erases)
             .orElseThrow(() -> ConflictException.on(ourEntry.name()));

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables;
 
+import java.util.stream.Stream;
+import static java.util.function.Predicate.not;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
@@ -56,17 +58,14 @@ class AutomaticMergeTest {
   }
 
   private boolean merge() {
-    return AutomaticMerge.run(leader.tables, T, true, _ -> true);
+    return leader.merge(true, _ -> true);
   }
 
   /** The write commits after the merge has taken its snapshot. */
   private void mergeAround(Runnable write) {
     var written = new AtomicBoolean();
     try {
-      AutomaticMerge.run(
-          leader.tables,
-          T,
-          true,
+      leader.merge(true,
           _ -> {
             if (!written.getAndSet(true)) {
               write.run();
@@ -176,6 +175,20 @@ class AutomaticMergeTest {
   }
 
   @Test
+  void filesOfManyShortRowsStayAsTheyAreBesideAFeed() {
+    List<String> tiny = user.table().files();
+    for (int file = 0; file < 5; file++) {
+      user.insert(Stream.generate(() -> row(nextId++)).limit(100_000).toList());
+    }
+    List<String> healthy = user.table().files().stream().filter(not(tiny::contains)).toList();
+
+    assertThat(merge()).isTrue();
+    assertThat(merge()).isFalse();
+
+    assertThat(user.table().files()).hasSize(6).containsAll(healthy);
+  }
+
+  @Test
   void nullAndTheTextNullAreMergedAsTwoPartitions() {
     var regions = new Warehouse(new InMemoryStore());
     regions.create("region", column("id", SqlType.BIGINT), column("region", SqlType.TEXT));
@@ -183,7 +196,7 @@ class AutomaticMergeTest {
       regions.insert(List.of(row(id, null), row(id, "null")));
     }
 
-    assertThat(AutomaticMerge.run(regions.tables, T, true, _ -> true)).isTrue();
+    assertThat(regions.merge(true, _ -> true)).isTrue();
 
     assertThat(regions.table().files()).hasSize(2);
     assertThat(regions.table().untidyFiles()).isEmpty();
@@ -358,7 +371,7 @@ class AutomaticMergeTest {
       Open one = open.get(random.nextInt(deleters));
       try {
         switch (random.nextInt(9)) {
-          case 0 -> AutomaticMerge.run(leader.tables, T, random.nextBoolean(), _ -> true);
+          case 0 -> leader.merge(random.nextBoolean(), _ -> true);
           case 1 -> {
             List<Object> victim = expected.remove(random.nextInt(expected.size()));
             gone.add(victim);

@@ -191,7 +191,7 @@ class BackupTest {
       original.catalog.bookmark(version, _ -> true);
       original.catalog.commit(_ -> trial.pin("nightly"));
     }
-    assertThat(AutomaticMerge.run(original.tables, T, true, _ -> true)).isTrue();
+    assertThat(original.merge(true, _ -> true)).isTrue();
 
     Warehouse restored = restore(store, "restored");
 

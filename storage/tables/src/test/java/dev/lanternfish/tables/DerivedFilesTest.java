@@ -97,7 +97,7 @@ class DerivedFilesTest {
   void codesComeAndGoWithTheirDataFiles() {
     assertThat(warehouse.write(warehouse.table(), vectors(200))).as("never committed").hasSize(1);
     IntStream.range(0, 5).forEach(_ -> warehouse.insert(vectors(200)));
-    assertThat(AutomaticMerge.run(warehouse.tables, T, true, _ -> true)).isTrue();
+    assertThat(warehouse.merge(true, _ -> true)).isTrue();
 
     assertThat(derived()).containsAll(expected()).hasSizeGreaterThan(expected().size());
 

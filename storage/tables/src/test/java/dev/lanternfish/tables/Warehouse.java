@@ -1,5 +1,7 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import java.util.function.Predicate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -84,6 +86,11 @@ final class Warehouse {
   /** Collects as a coordinator that hears from no other. */
   int collect(Instant now) {
     return tables.collectGarbage(now);
+  }
+
+  boolean merge(boolean quiet, Predicate<CatalogSnapshot> allowed) {
+    return AutomaticMerge.run(
+        tables, T, quiet, allowed, tasks -> tasks.stream().map(storage::merge).toList());
   }
 
   void create(String partitioning, TableColumn... columns) {

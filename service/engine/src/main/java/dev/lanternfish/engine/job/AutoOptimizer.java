@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Merges the small and marked files of tables that have changed, wherever that is known to cost no
- * job and no view anything. For the leader, on one thread. See journal/automatic-merges.md.
+ * job and no view anything. For the leader, on one thread, which leaves the copying to workers. See journal/automatic-merges.md.
  */
 public final class AutoOptimizer {
   private static final Logger LOG = LoggerFactory.getLogger(AutoOptimizer.class);
@@ -48,10 +48,12 @@ public final class AutoOptimizer {
   }
 
   private final Services services;
+  private final MergeWorkers workers;
   private final Map<TableName, Watch> watches = new HashMap<>();
 
-  public AutoOptimizer(Services services) {
+  public AutoOptimizer(Services services, MergeWorkers workers) {
     this.services = services;
+    this.workers = workers;
   }
 
   public void runRound() {
@@ -73,6 +75,7 @@ public final class AutoOptimizer {
       if (watch.changing.isRunning()
           && watch.changing.elapsed().compareTo(Comparators.max(delay, watch.pause)) >= 0
           && services.coordinators().isLeader()
+          && workers.anyIsUp()
           && mayMerge(services.catalog().cached(), table)) {
         merge(table, watch, quiet);
       }
@@ -84,7 +87,7 @@ public final class AutoOptimizer {
     watch.pause = Duration.ZERO;
     try {
       while (AutomaticMerge.run(
-          services.tables(), table, quiet, catalog -> mayMerge(catalog, table))) {
+          services.tables(), table, quiet, catalog -> mayMerge(catalog, table), workers::merge)) {
         if (spent.elapsed().compareTo(INTERVAL) >= 0) {
           return;
         }

@@ -23,12 +23,9 @@ import org.apache.iceberg.FileScanTask;
  */
 public record FileMerger(
     Locations locations, MetadataFiles metadata, IndexFiles indexFiles, TableScanner scanner) {
-  /**
-   * @param target takes the rows' identity too
-   */
   @SuppressWarnings("ThreadPriorityCheck")
-  public WrittenFile merge(ScanSource.Table source, WriteTarget target, List<FileScanTask> inputs) {
-
+  public WrittenFile merge(MergeTask task) {
+    ScanSource.Table source = task.source();
     List<Integer> columns =
         IntStream.concat(
                 IntStream.range(0, source.columns().size()),
@@ -36,24 +33,17 @@ public record FileMerger(
             .boxed()
             .toList();
     WrittenFile merged;
-    try (PageSource rows = scanner.openWhole(new Scan(source, columns, null), inputs);
-        PageSink sink = TableSink.ofMerge(locations, metadata, indexFiles, target)) {
+    try (PageSource rows = scanner.chain(new Scan(source, columns, null), task.inputs());
+        PageSink sink = TableSink.ofMerge(locations, metadata, indexFiles, task.target())) {
       for (SourcePage page = rows.next(); page != null; page = rows.next()) {
         sink.append(page.getPage());
-        // Sessions share this virtual thread's carrier, and come first.
+        // Other requests share this virtual thread's carrier, and come first.
         Thread.yield();
       }
       merged = requireNonNull(Iterables.getOnlyElement(sink.finish()));
     }
 
-    long expected = inputs.stream().mapToLong(FileMerger::liveRows).sum();
-    checkState(merged.rows() == expected, "merged %s rows of %s", merged.rows(), expected);
-
+    checkState(merged.rows() == task.rows(), "merged %s rows of %s", merged.rows(), task.rows());
     return merged;
-  }
-
-  static long liveRows(FileScanTask task) {
-    return task.file().recordCount()
-        - task.deletes().stream().mapToLong(DeleteFile::recordCount).sum();
   }
 }

@@ -146,7 +146,7 @@ public final class ManifestIndex {
     return manifests.stream()
         .filter(each -> mayBeMerged.or(mayBeMarked).test(each.summary))
         .flatMap(each -> each.files.get())
-        .filter(task -> task.length() < MergePolicy.SMALL_BYTES || !task.deletes().isEmpty())
+        .filter(task -> MergePolicy.isSmall(task.file()) || !task.deletes().isEmpty())
         .map(task -> slim.apply(task.file().copyWithoutStats(), task.deletes()))
         .toList();
   }

@@ -44,7 +44,7 @@ record ManifestSummary(
         TableScanner.file(Collections.max(files, Comparator.comparingLong(DataFile::recordCount))),
         ImmutableIntArray.copyOf(
             files.stream()
-                .filter(file -> file.fileSizeInBytes() < MergePolicy.SMALL_BYTES)
+                .filter(MergePolicy::isSmall)
                 .mapToInt(file -> SmallFiles.partitionOf(table.spec(), file).hashCode())),
         ImmutableIntArray.copyOf(files.stream().mapToInt(file -> file.location().hashCode())));
   }

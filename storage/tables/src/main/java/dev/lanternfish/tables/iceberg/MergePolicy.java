@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.iceberg;
 
+import org.apache.iceberg.DataFile;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
@@ -17,7 +18,10 @@ import org.apache.iceberg.TableMetadata;
 /** Chooses the files that are merged unasked. See journal/automatic-merges.md. */
 public final class MergePolicy {
   /** A file with a full row group is read as fast as a larger one. */
-  static final long SMALL_BYTES = 8 << 20;
+  private static final long SMALL_BYTES = 8 << 20;
+
+  /** Reading so many rows costs several times as much as opening their file, however short they are. */
+  private static final long FEW_ROWS = 1 << 16;
 
   /** Rewriting this much costs no more than the commit. */
   private static final long TINY_BYTES = 1 << 20;
@@ -33,7 +37,7 @@ public final class MergePolicy {
 
   private static final long BYTES_PER_COMMIT = 64 << 20;
 
-  /** A writer of more columns takes too much of a coordinator's memory. */
+  /** A writer of more columns takes too much of a node's memory outside its pool. */
   private static final int MOST_COLUMNS = 250;
 
   private record Tier(String partition, int level) {}
@@ -61,7 +65,7 @@ public final class MergePolicy {
             .arrayListValues()
             .build();
     tasks.stream()
-        .filter(task -> task.length() < SMALL_BYTES)
+        .filter(task -> isSmall(task.file()))
         .sorted(Comparator.comparing(task -> task.file().dataSequenceNumber()))
         .forEach(
             task ->
@@ -81,6 +85,11 @@ public final class MergePolicy {
     return policy.groups;
   }
 
+  /** Any other file is rewritten only for its marked rows. */
+  static boolean isSmall(DataFile file) {
+    return file.fileSizeInBytes() < SMALL_BYTES && file.recordCount() < FEW_ROWS;
+  }
+
   private static int level(FileScanTask task, boolean quiet) {
     return quiet && task.length() < TINY_BYTES
         ? 0
@@ -90,7 +99,7 @@ public final class MergePolicy {
   private static boolean hasManyMarks(FileScanTask task, boolean quiet) {
     long marked = task.deletes().stream().mapToLong(DeleteFile::recordCount).sum();
     return marked
-        > (quiet && task.length() < SMALL_BYTES
+        > (quiet && isSmall(task.file())
             ? 0
             : task.file().recordCount() * MOST_MARKED_SHARE);
   }

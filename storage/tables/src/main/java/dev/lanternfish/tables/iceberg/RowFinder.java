@@ -33,7 +33,7 @@ public record RowFinder(MetadataFiles metadata, ParquetFiles parquet, TableScann
   /** Some of a file's rows, and where they are in it. */
   record Found(FileScanTask task, RowSet rows, RoaringBitmap positions) {
     boolean isEveryRow() {
-      return positions.getLongCardinality() == FileMerger.liveRows(task);
+      return positions.getLongCardinality() == MergeTask.liveRows(task);
     }
   }
 
@@ -173,6 +173,6 @@ public record RowFinder(MetadataFiles metadata, ParquetFiles parquet, TableScann
   private PageSource open(TableMetadata table, FileScanTask task, List<Integer> more) {
     var source = TableSchema.of(table).source(table.uuid(), table.metadataFileLocation());
     List<Integer> columns = Stream.concat(PLACE.stream(), more.stream()).toList();
-    return scanner.openWhole(new Scan(source, columns, null), List.of(task));
+    return scanner.chain(new Scan(source, columns, null), List.of(TableScanner.whole(task)));
   }
 }

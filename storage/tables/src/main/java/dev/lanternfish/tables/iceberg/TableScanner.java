@@ -294,23 +294,13 @@ public final class TableScanner implements Scanner {
     return chain(scan, Stream.concat(Stream.of(split), split.following().stream()).toList());
   }
 
-  /** Reads whole files of one of our tables, in order. */
-  PageSource openWhole(Scan scan, List<FileScanTask> tasks) {
-    return chain(
-        scan,
-        tasks.stream()
-            .map(
-                task ->
-                    new Split(
-                        file(task.file()),
-                        0,
-                        task.length(),
-                        task.file().recordCount(),
-                        deletes(task)))
-            .toList());
+  /** A whole file of one of our tables. */
+  static Split whole(FileScanTask task) {
+    return new Split(file(task.file()), 0, task.length(), task.file().recordCount(), deletes(task));
   }
 
-  private PageSource chain(Scan scan, List<Split> files) {
+  /** Reads whole files in order. */
+  PageSource chain(Scan scan, List<Split> files) {
     parquet.prefetchSmall(Lists.transform(files, Split::file));
     return new ChainedPageSource(
         Iterators.transform(files.iterator(), file -> openFile(scan, file)));
