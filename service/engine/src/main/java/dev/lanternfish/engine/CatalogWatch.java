@@ -1,5 +1,6 @@
 package dev.lanternfish.engine;
 
+import dev.lanternfish.engine.coordination.PeerVersions;
 import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.query.Services;
@@ -34,9 +35,6 @@ final class CatalogWatch {
   /** After so long without the store, the others are asked for what they have committed. */
   private static final Duration SILENCE = Duration.ofSeconds(1);
 
-  private static final Method<Boolean, Long> VERSION =
-      new Method<>("catalog.version", Boolean.class, Long.class, Coordinators.TIMEOUT);
-
   /** Takes the asker's version, and answers with nothing unless there is a newer one. */
   private static final Method<Long, CatalogSnapshot.Difference[]> NEWER =
       new Method<>(
@@ -45,19 +43,20 @@ final class CatalogWatch {
   private final Services services;
   private final Catalog catalog;
   private final Coordinators coordinators;
+  private final PeerVersions versions;
   private final Jobs jobs;
   private final Consumer<CatalogSnapshot> revocations;
 
   /**
    * @param revocations ends what a version, or any later one that is known here, does not allow
    */
-  CatalogWatch(Services services, Jobs jobs, Consumer<CatalogSnapshot> revocations) {
+  CatalogWatch(Services services, PeerVersions versions, Jobs jobs, Consumer<CatalogSnapshot> revocations) {
     this.services = services;
+    this.versions = versions;
     this.jobs = jobs;
     this.revocations = revocations;
     catalog = services.catalog();
     coordinators = services.coordinators();
-    coordinators.answer(VERSION, _ -> catalog.cached().version());
     coordinators.answer(
         NEWER,
         version ->
@@ -69,7 +68,7 @@ final class CatalogWatch {
 
   /** Blocks for as long as the store is silent. */
   void follow() {
-    if (isReadDue() || mayBeBehind()) {
+    if (isReadDue() || versions.mayBeBehind().join()) {
       jobs.reconcile();
     } else {
       jobs.apply();
@@ -83,23 +82,6 @@ final class CatalogWatch {
     return jobs.anyIsRunning() || services.tracker().anyIsRunning()
         ? !jobs.wasReconciledWithin(READ_WHEN_BUSY)
         : !catalog.wasReadWithin(READ_WHEN_IDLE);
-  }
-
-  /** A coordinator that does not answer at once may have committed anything. */
-  private boolean mayBeBehind() {
-    if (coordinators.leader().isEmpty() || coordinators.isCutOff()) {
-      return true;
-    }
-    List<CompletableFuture<Optional<Long>>> versions =
-        others()
-            .map(peer -> coordinators.ask(peer, VERSION, true))
-            .map(
-                answer ->
-                    answer.completeOnTimeout(
-                        Optional.empty(), INTERVAL.toMillis(), TimeUnit.MILLISECONDS))
-            .toList();
-    return versions.stream()
-        .anyMatch(theirs -> theirs.join().orElse(Long.MAX_VALUE) > catalog.cached().version());
   }
 
   /**

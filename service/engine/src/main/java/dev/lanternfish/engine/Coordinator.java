@@ -1,5 +1,6 @@
 package dev.lanternfish.engine;
 
+import dev.lanternfish.engine.coordination.PeerVersions;
 import dev.lanternfish.engine.job.MergeWorkers;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.answers.Lifetimes;
@@ -122,7 +123,8 @@ public final class Coordinator implements Backend, AutoCloseable {
     var limits = new DailyLimits(catalog, coordinators, usage);
     var tables = new Tables(storage, catalog);
     var audit = new AuditLog(tables, catalog, storage, coordinators);
-    logins = new Logins(catalog, audit, coordinators);
+    var versions = new PeerVersions(catalog, coordinators);
+    logins = new Logins(catalog, audit, coordinators, versions);
     services =
         new Services(
             cluster,
@@ -157,7 +159,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     jobMeters = new JobMeters(jobs);
     sessions = new Sessions(services, jobs);
     revocations = new Revocations(services, sessions);
-    watch = new CatalogWatch(services, jobs, revocations::enforce);
+    watch = new CatalogWatch(services, versions, jobs, revocations::enforce);
   }
 
   private record Planning(Storage storage, Membership membership) implements Planner.Environment {

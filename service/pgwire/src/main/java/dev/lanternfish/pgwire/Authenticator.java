@@ -4,14 +4,17 @@ import java.util.Optional;
 
 /** Decides who may log in. A refusal is a SqlException, and may take a while to come. */
 public interface Authenticator {
-  /**
-   * The stored password of a user, or one that nothing matches. Empty if another service checks
-   * this user's password, so that the client must send it.
-   */
-  Optional<ScramVerifier> verifier(String user);
+  /** One SCRAM exchange. */
+  interface Challenge {
+    /** The user's stored password, or one that nothing matches. */
+    ScramVerifier verifier();
 
-  /** Ends a SCRAM exchange. It throws if the client has not proved the password. */
-  void admit(String user, String address, boolean proved);
+    /** Throws unless the user may log in, which takes a proof of the password. */
+    void admit(boolean proved);
+  }
+
+  /** Empty if another service checks this user's password, so that the client must send it. */
+  Optional<Challenge> challenge(String user, String address);
 
   void admit(String user, String address, String password);
 }

@@ -121,9 +121,9 @@ final class Handshake {
 
   private void authenticate(String user) throws IOException {
     String address = socket.getInetAddress().getHostAddress();
-    Optional<ScramVerifier> verifier = backend.logins().verifier(user);
-    if (verifier.isPresent()) {
-      exchangeScram(user, address, verifier.get());
+    Optional<Authenticator.Challenge> challenge = backend.logins().challenge(user, address);
+    if (challenge.isPresent()) {
+      exchangeScram(challenge.get());
     } else {
       // The connection is encrypted, or within this machine.
       sendAuthentication(CLEARTEXT_PASSWORD, "");
@@ -132,17 +132,17 @@ final class Handshake {
     sendAuthentication(AUTHENTICATION_OK, "");
   }
 
-  private void exchangeScram(String user, String address, ScramVerifier verifier)
+  private void exchangeScram(Authenticator.Challenge challenge)
       throws IOException {
     byte[] binding = socket instanceof SSLSocket ? tls.channelBinding().orElse(null) : null;
     sendAuthentication(SASL, String.join("\0", ScramExchange.mechanisms(binding)) + "\0\0");
     Message initial = awaitPasswordMessage();
     var scram =
-        new ScramExchange(verifier, binding, initial.string(), initial.text(initial.integer()));
+        new ScramExchange(challenge.verifier(), binding, initial.string(), initial.text(initial.integer()));
     sendAuthentication(SASL_CONTINUE, scram.serverFirst());
     Message proof = awaitPasswordMessage();
     Optional<String> serverFinal = scram.serverFinal(proof.text(proof.body().remaining()));
-    backend.logins().admit(user, address, serverFinal.isPresent());
+    challenge.admit(serverFinal.isPresent());
     sendAuthentication(SASL_FINAL, serverFinal.orElseThrow());
   }
 

@@ -41,12 +41,22 @@ final class FakeBackend implements Backend, Authenticator {
   }
 
   @Override
-  public Optional<ScramVerifier> verifier(String user) {
-    return Optional.of(user.equals("ana") ? VERIFIER : ScramVerifier.decoy(user));
+  public Optional<Challenge> challenge(String user, String address) {
+    return Optional.of(
+        new Challenge() {
+          @Override
+          public ScramVerifier verifier() {
+            return user.equals("ana") ? VERIFIER : ScramVerifier.decoy(user);
+          }
+
+          @Override
+          public void admit(boolean proved) {
+            requireProof(user, proved);
+          }
+        });
   }
 
-  @Override
-  public void admit(String user, String address, boolean proved) {
+  private static void requireProof(String user, boolean proved) {
     if (!proved) {
       throw new SqlException(
           SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
@@ -55,7 +65,7 @@ final class FakeBackend implements Backend, Authenticator {
 
   @Override
   public void admit(String user, String address, String password) {
-    admit(user, address, password.equals(PASSWORD));
+    requireProof(user, password.equals(PASSWORD));
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.access;
 
+import java.util.concurrent.CompletionException;
+import dev.lanternfish.engine.coordination.PeerVersions;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.catalog.Bootstrap;
 import dev.lanternfish.catalog.CatalogView;
@@ -33,15 +35,100 @@ public final class Logins implements Authenticator {
   private final Catalog store;
   private final AuditLog audit;
   private final Coordinators coordinators;
+  private final PeerVersions versions;
   private final LoginThrottle throttle = new LoginThrottle(System::nanoTime);
 
-  public Logins(Catalog store, AuditLog audit, Coordinators coordinators) {
+  public Logins(Catalog store, AuditLog audit, Coordinators coordinators, PeerVersions versions) {
     this.coordinators = coordinators;
     this.store = store;
     this.audit = audit;
+    this.versions = versions;
   }
 
+  /**
+   * The exchange and the audit's write run beside the read of the catalog, so that a login waits for
+   * one round trip to the store. See journal/an-idle-cluster.md.
+   */
   @Override
+  public Optional<Challenge> challenge(String user, String address) {
+    // A tool may have just reset the administrator's password.
+    boolean mayGuess =
+        !user.equals(Bootstrap.ADMINISTRATOR) && store.silence().compareTo(SILENCE) <= 0;
+    CompletableFuture<Optional<ScramVerifier>> newest =
+        CompletableFuture.supplyAsync(() -> verifier(user), Thread::startVirtualThread);
+    Optional<ScramVerifier> guess =
+        mayGuess && !versions.mayBeBehind().applyToEither(newest.handle((_, _) -> true), it -> it).join()
+            ? lastKnownVerifier(user)
+            : Optional.empty();
+    return guess.or(() -> await(newest)).map(asked -> new Exchange(user, address, asked, newest));
+  }
+
+  private static <T> T await(CompletableFuture<T> read) {
+    try {
+      return read.join();
+    } catch (CompletionException e) {
+      throw SqlException.from(e);
+    }
+  }
+
+  /** Lets nobody in before the newest catalog has confirmed the verifier that was asked about. */
+  private final class Exchange implements Challenge {
+    private final String user;
+    private final String address;
+    private final ScramVerifier asked;
+    private final CompletableFuture<Optional<ScramVerifier>> newest;
+
+    Exchange(
+        String user,
+        String address,
+        ScramVerifier asked,
+        CompletableFuture<Optional<ScramVerifier>> newest) {
+      this.user = user;
+      this.address = address;
+      this.asked = asked;
+      this.newest = newest;
+    }
+
+    @Override
+    public ScramVerifier verifier() {
+      return asked;
+    }
+
+    @Override
+    public void admit(boolean proved) {
+      if (!proved || newest.isDone()) {
+        confirm(proved);
+      }
+      Optional<Duration> delay = throttle.delay(user, address, proved);
+      delay.ifPresent(Uninterruptibles::sleepUninterruptibly);
+      CompletableFuture<?> recorded = conclude(user, address, delay.map(_ -> proved));
+      confirm(proved);
+      recorded.join();
+    }
+
+    /**
+     * The client cannot be asked again. A failed proof needs only to have had the right salt, which
+     * is all that two decoys share.
+     */
+    private void confirm(boolean proved) {
+      try {
+        if (await(newest)
+            .filter(now -> proved ? now.equals(asked) : now.salt().equals(asked.salt()))
+            .isEmpty()) {
+          throw new SqlException(
+              SqlState.CANNOT_CONNECT_NOW,
+              "user \"%s\" was changed during this login: try again".formatted(user));
+        }
+      } catch (SqlException e) {
+        throw refused(user, address, e);
+      }
+    }
+  }
+
+  /**
+   * The stored password of a user, or one that nothing matches. Empty if another service checks this
+   * user's password.
+   */
   public Optional<ScramVerifier> verifier(String user) {
     if (store.silence().compareTo(SILENCE) > 0) {
       // Or the client would wait for the store, only to be told to go elsewhere.
@@ -81,7 +168,7 @@ public final class Logins implements Authenticator {
     } catch (SqlException e) {
       throw refused(user, address, e);
     }
-    conclude(user, address, verdict);
+    conclude(user, address, verdict).join();
   }
 
   /**
@@ -93,24 +180,17 @@ public final class Logins implements Authenticator {
         .join();
   }
 
-  @Override
-  public void admit(String user, String address, boolean proved) {
-    Optional<Duration> delay = throttle.delay(user, address, proved);
-    delay.ifPresent(Uninterruptibles::sleepUninterruptibly);
-    conclude(user, address, delay.map(_ -> proved));
-  }
-
   /**
+   * Throws a refusal. For a success, it completes once the login has waited enough for its record.
+   *
    * @param verdict empty if the attempt got no turn
    */
-  private void conclude(String user, String address, Optional<Boolean> verdict) {
+  private CompletableFuture<?> conclude(String user, String address, Optional<Boolean> verdict) {
     if (verdict.orElse(false)) {
       // A full store must not shut out those who can mend it, so the login goes on regardless.
-      keep(record(AuditRecord.Event.LOGIN, user, address))
+      return keep(record(AuditRecord.Event.LOGIN, user, address))
           .orTimeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS)
-          .exceptionally(_ -> null)
-          .join();
-      return;
+          .exceptionally(_ -> null);
     }
     throw refused(
         user,

@@ -1,5 +1,9 @@
 package dev.lanternfish.engine.job;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import dev.lanternfish.pgwire.Authenticator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -27,6 +31,10 @@ class RemoteStoreTest {
   private final LocalSession session = node.coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test");
 
   private ObjectStore asS3() {
+    return asS3(() -> catalogAnswers.join());
+  }
+
+  private ObjectStore asS3(Runnable beforeCatalog) {
     return (ObjectStore)
         Proxy.newProxyInstance(
             ObjectStore.class.getClassLoader(),
@@ -36,7 +44,7 @@ class RemoteStoreTest {
                 return true;
               }
               if (arguments != null && String.valueOf(arguments[0]).startsWith("catalog/")) {
-                catalogAnswers.join();
+                beforeCatalog.run();
               }
               return method.invoke(store, arguments);
             });
@@ -108,6 +116,67 @@ class RemoteStoreTest {
 
     assertThat(read.join().error()).isNull();
     assertThat(keptRecords()).contains("second_source");
+  }
+
+  @Test
+  void aLoginIsRecordedBesideTheCatalogsReadAndWaitsForBoth() {
+    node.run("CREATE USER ana PASSWORD 'the first password'");
+    node.lead(other);
+    catalogAnswers = new CompletableFuture<>();
+
+    var login = CompletableFuture.runAsync(() -> challenge("ana").admit(true), Thread::startVirtualThread);
+
+    await().atMost(Duration.ofSeconds(30)).until(() -> keptRecords().contains("10.0.0.7"));
+    assertThat(login).isNotDone();
+    catalogAnswers.complete(null);
+    login.join();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "ALTER USER ana NOLOGIN, true",
+    "DROP USER ana, true",
+    "ALTER USER ana PASSWORD 'the second password', true",
+    "ALTER USER ana PASSWORD 'the second password', false"
+  })
+  void aChangeThatNoMemberKnowsOfStillRefusesALogin(String change, boolean proved) {
+    node.run("CREATE USER ana PASSWORD 'the first password'");
+    node.lead(other);
+    catalogAnswers = new CompletableFuture<>();
+    try (var stranger = new ScriptedCoordinator("stranger", asS3(() -> {}))) {
+      stranger.run(change);
+    }
+
+    Authenticator.Challenge challenge = challenge("ana");
+    var login = CompletableFuture.runAsync(() -> challenge.admit(proved), Thread::startVirtualThread);
+    catalogAnswers.complete(null);
+
+    assertThatThrownBy(login::join).hasMessageContaining("try again");
+  }
+
+  @Test
+  void aPasswordThatAnotherCoordinatorHasJustSetIsTheOneAskedFor() {
+    node.run("CREATE USER ana PASSWORD 'the first password'");
+    node.lead(other);
+    for (int i = 0; i < 5; i++) {
+      other.run("ALTER USER ana PASSWORD 'the password number %d'".formatted(i));
+
+      assertThat(challenge("ana").verifier().matches("the password number " + i)).isTrue();
+    }
+  }
+
+  @Test
+  void anUnknownUserIsRefusedLikeAWrongPassword() {
+    node.lead(other);
+    catalogAnswers = new CompletableFuture<>();
+    Authenticator.Challenge challenge = challenge("nobody");
+    catalogAnswers.complete(null);
+
+    assertThatThrownBy(() -> challenge.admit(false)).hasMessageContaining("authentication failed");
+  }
+
+  private Authenticator.Challenge challenge(String user) {
+    return node.coordinator.logins().challenge(user, "10.0.0.7").orElseThrow();
   }
 
   private String keptRecords() {
