@@ -33,4 +33,10 @@ Each refresh of a view records whether its calls' arguments depend on the order 
 Files are merged with those of a similar number of rows, four or more at a time, so a row is written a logarithmic number of times. Bytes would be a poor measure: a file of ten rows is mostly footer.
 Rewriting every file with a mark, as `OPTIMIZE` does, would copy 128 MB for each scattered update. So a large file waits until 1% of it is marked.
 
-The leader copies the rows itself, on one thread. A query would use the workers, but would need a user, a place among the admitted statements and a record in the audit.
+Size alone first decided what is small. But 100,000 short rows take about a megabyte, so a table of 100,000 such files would have been rewritten whole, at 6 MB a second, into files that no cache has.
+Opening a file cost about 4.5 ms of CPU, and reading a row 0.3 µs. So a file of 65,536 rows is healthy whatever its size: its rows cost four times its opening.
+
+## Where
+
+The leader first copied the rows itself, beside its sessions and every commit. Now it sends each group of files to a worker (`MergeTask`), and only commits. A worker takes one at a time, and a failed one is tried once on another.
+A query would use the workers too, but would need a user, a place among the admitted statements and a record in the audit. A commit still has at most 64 MB, so only a table with several partitions to merge uses several workers.

@@ -1,7 +1,7 @@
 package dev.lanternfish.engine;
 
-import dev.lanternfish.engine.coordination.PeerVersions;
 import dev.lanternfish.engine.coordination.Coordinators;
+import dev.lanternfish.engine.coordination.PeerVersions;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.net.Method;
@@ -18,8 +18,8 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
- * Keeps a coordinator's jobs and sessions in step with the catalog, for as few reads of the store as
- * will do. It learns of a commit by asking the other coordinators for their versions. One that a
+ * Keeps a coordinator's jobs and sessions in step with the catalog, for as few reads of the store
+ * as will do. It learns of a commit by asking the other coordinators for their versions. One that a
  * tool made reaches it the same way, since the leader reads the catalog every second. See
  * journal/an-idle-cluster.md.
  */
@@ -50,7 +50,8 @@ final class CatalogWatch {
   /**
    * @param revocations ends what a version, or any later one that is known here, does not allow
    */
-  CatalogWatch(Services services, PeerVersions versions, Jobs jobs, Consumer<CatalogSnapshot> revocations) {
+  CatalogWatch(
+      Services services, PeerVersions versions, Jobs jobs, Consumer<CatalogSnapshot> revocations) {
     this.services = services;
     this.versions = versions;
     this.jobs = jobs;

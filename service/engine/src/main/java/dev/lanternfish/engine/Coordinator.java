@@ -1,7 +1,5 @@
 package dev.lanternfish.engine;
 
-import dev.lanternfish.engine.coordination.PeerVersions;
-import dev.lanternfish.engine.job.MergeWorkers;
 import dev.lanternfish.calls.ModelCalls;
 import dev.lanternfish.calls.answers.Lifetimes;
 import dev.lanternfish.calls.batch.BatchTask;
@@ -27,6 +25,7 @@ import dev.lanternfish.engine.batch.BatchWorkers;
 import dev.lanternfish.engine.coordination.CommitNotices;
 import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.engine.coordination.LostCommits;
+import dev.lanternfish.engine.coordination.PeerVersions;
 import dev.lanternfish.engine.coordination.Periodic;
 import dev.lanternfish.engine.job.AutoOptimizer;
 import dev.lanternfish.engine.job.IndexUpkeep;
@@ -37,6 +36,7 @@ import dev.lanternfish.engine.job.JobMeters;
 import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.job.Leftovers;
+import dev.lanternfish.engine.job.MergeWorkers;
 import dev.lanternfish.engine.job.Schedules;
 import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.query.Erasures;
@@ -224,8 +224,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("tidy-records", CLEANING_INTERVAL, this::tidyRecords));
     tasks.add(new Periodic("update-metrics", SAVE_INTERVAL, this::updateMetrics));
     tasks.add(new Periodic("follow-jobs", FOLLOW_INTERVAL, jobMeters::follow));
-    tasks.add(
-        new Periodic("merge-files", AutoOptimizer.INTERVAL, optimizer::runRound));
+    tasks.add(new Periodic("merge-files", AutoOptimizer.INTERVAL, optimizer::runRound));
     tasks.add(
         new Periodic("keep-up-indexes", IndexUpkeep.INTERVAL, new IndexUpkeep(services)::runRound));
     tasks.add(new Periodic("erase-answers", Erasures.INTERVAL, this::eraseAnswers));

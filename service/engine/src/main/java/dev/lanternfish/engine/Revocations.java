@@ -1,16 +1,12 @@
 package dev.lanternfish.engine;
 
 import com.google.common.collect.Comparators;
-import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.session.Sessions;
-import dev.lanternfish.net.Method;
-import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /** Ends the sessions and statements that the newest catalog no longer allows. */
 final class Revocations {

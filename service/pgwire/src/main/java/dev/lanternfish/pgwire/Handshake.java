@@ -132,13 +132,13 @@ final class Handshake {
     sendAuthentication(AUTHENTICATION_OK, "");
   }
 
-  private void exchangeScram(Authenticator.Challenge challenge)
-      throws IOException {
+  private void exchangeScram(Authenticator.Challenge challenge) throws IOException {
     byte[] binding = socket instanceof SSLSocket ? tls.channelBinding().orElse(null) : null;
     sendAuthentication(SASL, String.join("\0", ScramExchange.mechanisms(binding)) + "\0\0");
     Message initial = awaitPasswordMessage();
     var scram =
-        new ScramExchange(challenge.verifier(), binding, initial.string(), initial.text(initial.integer()));
+        new ScramExchange(
+            challenge.verifier(), binding, initial.string(), initial.text(initial.integer()));
     sendAuthentication(SASL_CONTINUE, scram.serverFirst());
     Message proof = awaitPasswordMessage();
     Optional<String> serverFinal = scram.serverFinal(proof.text(proof.body().remaining()));

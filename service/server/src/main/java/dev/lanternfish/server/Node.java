@@ -1,6 +1,5 @@
 package dev.lanternfish.server;
 
-import dev.lanternfish.engine.job.MergeWorkers;
 import com.google.common.io.Closer;
 import dev.lanternfish.calls.CallService;
 import dev.lanternfish.calls.flight.VectorSpaceFiles;
@@ -17,6 +16,7 @@ import dev.lanternfish.cluster.node.OlderCluster;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.attachment.LocationFiles;
 import dev.lanternfish.engine.Coordinator;
+import dev.lanternfish.engine.job.MergeWorkers;
 import dev.lanternfish.exec.memory.MemoryPool;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
@@ -221,7 +221,8 @@ public final class Node implements AutoCloseable {
       endpoints.serveConsole(new Console(coordinator, history, cluster.membership(), rpc));
     }
     Runnable readStore = () -> storage.store().probe(catalog::checkStore);
-    endpoints.readyUnless(own(new Readiness(cluster.membership(), readStore, storage::storeSilence, tls))::obstacle);
+    endpoints.readyUnless(
+        own(new Readiness(cluster.membership(), readStore, storage::storeSilence, tls))::obstacle);
     LOG.info(
         "{} serves nodes on port {} and HTTP on {}{}",
         config.name(),

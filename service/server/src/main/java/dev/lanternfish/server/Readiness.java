@@ -43,14 +43,22 @@ final class Readiness implements AutoCloseable {
   /**
    * @param silence for how long the node's other requests have waited for the store
    */
-  Readiness(Membership membership, Runnable readStore, Supplier<Duration> silence, @Nullable Supplier<ServerTls> tls) {
+  Readiness(
+      Membership membership,
+      Runnable readStore,
+      Supplier<Duration> silence,
+      @Nullable Supplier<ServerTls> tls) {
     this.membership = membership;
     this.tls = tls;
-    probing = new Periodic("probe-store", PROBE_PAUSE, () -> {
- if (isProbeDue(silence.get())) {
- probe(readStore);
- }
- });
+    probing =
+        new Periodic(
+            "probe-store",
+            PROBE_PAUSE,
+            () -> {
+              if (isProbeDue(silence.get())) {
+                probe(readStore);
+              }
+            });
     Gauge.builder("lanternfish.store.up", () -> readsStore() ? 1 : 0)
         .register(Metrics.globalRegistry);
   }
@@ -70,12 +78,14 @@ final class Readiness implements AutoCloseable {
   }
 
   private boolean readsStore() {
-    return !refused && !(askedNanos instanceof Long asked && System.nanoTime() - asked >= LONGEST_SILENCE.toNanos());
+    return !refused
+        && !(askedNanos instanceof Long asked
+            && System.nanoTime() - asked >= LONGEST_SILENCE.toNanos());
   }
 
   /**
-   * All workers together probe about once a second, unless they have cause for doubt. Clients choose
-   * a coordinator by its readiness, so that never waits.
+   * All workers together probe about once a second, unless they have cause for doubt. Clients
+   * choose a coordinator by its readiness, so that never waits.
    */
   private boolean isProbeDue(Duration silence) {
     Duration pause =

@@ -1,10 +1,7 @@
 package dev.lanternfish.store;
 
-import com.google.common.collect.Lists;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicReference;
-import org.jspecify.annotations.Nullable;
 
 /** Upkeep in which one part's failure must not hold up the others, however long it lasts. */
 public final class Chores {

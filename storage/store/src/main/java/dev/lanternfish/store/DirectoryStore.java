@@ -1,6 +1,5 @@
 package dev.lanternfish.store;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.cache.Cache;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

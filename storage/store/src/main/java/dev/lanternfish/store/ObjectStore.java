@@ -1,11 +1,11 @@
 package dev.lanternfish.store;
 
-import java.util.function.Consumer;
 import dev.lanternfish.core.SqlState;
 import java.io.OutputStream;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package dev.lanternfish.store;
 
-import java.util.stream.Stream;
 import dev.lanternfish.core.statement.Requester;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Makes independent requests to a store side by side, so that their round trips overlap. */
 public final class Requests {

@@ -1,18 +1,18 @@
 package dev.lanternfish.store;
 
-import java.util.stream.IntStream;
-import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Change;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -98,7 +98,9 @@ abstract class ObjectStoreContract {
                 }));
 
     assertThat(seen).containsExactlyInAnyOrderElementsOf(keys);
-    assertThat(store.list("a")).extracting(ObjectStore.Listed::key).containsExactly("a/1/1000", "ab");
+    assertThat(store.list("a"))
+        .extracting(ObjectStore.Listed::key)
+        .containsExactly("a/1/1000", "ab");
   }
 
   @Test

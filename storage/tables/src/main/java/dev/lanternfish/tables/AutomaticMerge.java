@@ -1,14 +1,12 @@
 package dev.lanternfish.tables;
 
-import java.util.function.Function;
-import dev.lanternfish.tables.spi.WrittenFile;
-import dev.lanternfish.tables.iceberg.MergeTask;
-import dev.lanternfish.core.statement.Requester;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
-import dev.lanternfish.tables.iceberg.FileMerger;
 import dev.lanternfish.tables.iceberg.MergePolicy;
+import dev.lanternfish.tables.iceberg.MergeTask;
+import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import org.apache.iceberg.FileScanTask;
 
@@ -25,7 +23,11 @@ public final class AutomaticMerge {
    *     first
    */
   public static boolean run(
-      Tables tables, TableName name, boolean quiet, Predicate<CatalogSnapshot> allowed, Function<List<MergeTask>, List<WrittenFile>> merger) {
+      Tables tables,
+      TableName name,
+      boolean quiet,
+      Predicate<CatalogSnapshot> allowed,
+      Function<List<MergeTask>, List<WrittenFile>> merger) {
     Consumer<CatalogSnapshot> check =
         catalog -> {
           if (!allowed.test(catalog)) {

@@ -1,16 +1,12 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.store.Deletions;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.HashMap;
-import java.util.Map;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.Chores;
+import dev.lanternfish.store.Deletions;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
-import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Replaced;
 import dev.lanternfish.tables.Retention.Pin;
 import dev.lanternfish.tables.derived.DerivedFiles;
@@ -19,14 +15,13 @@ import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableFiles;
 import dev.lanternfish.tables.load.LoadRecord;
 import io.micrometer.core.instrument.Metrics;
+import java.util.HashMap;
 import java.util.HashSet;
-import java.util.List;
+import java.util.Map;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Predicate;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.Snapshot;
 import org.slf4j.Logger;
@@ -134,7 +129,11 @@ final class Collector {
           freed.tables().forEach(this::keepIfRetained);
           freed.segments().stream()
               .flatMap(old -> old.value().stream())
-              .filter(key -> FileNames.parse(key).filter(file -> file.catalogVersion() < latestHorizon).isPresent())
+              .filter(
+                  key ->
+                      FileNames.parse(key)
+                          .filter(file -> file.catalogVersion() < latestHorizon)
+                          .isPresent())
               .forEach(needed::add);
         });
     Retention.pins(newest).forEach(this::keep);

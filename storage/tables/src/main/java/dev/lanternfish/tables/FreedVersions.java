@@ -1,14 +1,12 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.store.catalog.Commit;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Commit;
 import dev.lanternfish.store.catalog.Replaced;
 import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.load.LoadRecord;
@@ -16,6 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

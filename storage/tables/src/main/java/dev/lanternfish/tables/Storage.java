@@ -1,10 +1,5 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.core.statement.Requester;
-import dev.lanternfish.tables.spi.WrittenFile;
-import dev.lanternfish.tables.iceberg.MergeTask;
-import java.util.concurrent.atomic.AtomicBoolean;
-import dev.lanternfish.store.Deletions;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
@@ -12,7 +7,7 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableStatistics;
 import dev.lanternfish.plan.WriteTarget;
-import dev.lanternfish.store.Chores;
+import dev.lanternfish.store.Deletions;
 import dev.lanternfish.store.Exports;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
@@ -29,6 +24,7 @@ import dev.lanternfish.tables.files.TextScanner;
 import dev.lanternfish.tables.iceberg.ExternalTables;
 import dev.lanternfish.tables.iceberg.FileMerger;
 import dev.lanternfish.tables.iceberg.FileNames;
+import dev.lanternfish.tables.iceberg.MergeTask;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.Partitioner;
 import dev.lanternfish.tables.iceberg.PositionDeletes;
@@ -56,6 +52,7 @@ import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Scanner;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.spi.SplitGroup;
+import dev.lanternfish.tables.spi.WrittenFile;
 import dev.lanternfish.tables.text.Loss;
 import dev.lanternfish.tables.text.TextOptions;
 import io.trino.parquet.metadata.BlockMetadata;
@@ -66,6 +63,7 @@ import java.time.ZoneId;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.apache.iceberg.TableMetadata;
@@ -414,9 +412,10 @@ public final class Storage implements Scanner, AutoCloseable {
           try {
             delete(
                 store.list(folder + "/").stream()
-                    .map(ObjectStore.Listed::key)
-                    .filter(key -> FileNames.parse(key).isPresent())
-                    .toList()::forEach,
+                        .map(ObjectStore.Listed::key)
+                        .filter(key -> FileNames.parse(key).isPresent())
+                        .toList()
+                    ::forEach,
                 () -> {});
           } catch (SqlException e) {
             LOG.debug("Left the files in {} for later", folder, e);

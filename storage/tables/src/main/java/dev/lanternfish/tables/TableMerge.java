@@ -1,6 +1,5 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.tables.iceberg.MergeTask;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Sets;
@@ -8,6 +7,7 @@ import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.commit.Absence;
 import dev.lanternfish.tables.iceberg.FileChanges;
 import dev.lanternfish.tables.iceberg.FileNames;
+import dev.lanternfish.tables.iceberg.MergeTask;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.RowRebase;
 import dev.lanternfish.tables.iceberg.TableEditor;
@@ -161,7 +161,8 @@ final class TableMerge {
         new RowRebase(
                 storage.rowFinder(),
                 editor,
-                task -> storage.merge(MergeTask.of(ours.source(), ours.rewriteTarget(), List.of(task))),
+                task ->
+                    storage.merge(MergeTask.of(ours.source(), ours.rewriteTarget(), List.of(task))),
                 versions)
             .run(contested, erases)
             .orElseThrow(() -> ConflictException.on(ourEntry.name()));

@@ -1,10 +1,9 @@
 package dev.lanternfish.tables;
 
-import java.util.stream.Stream;
-import static java.util.function.Predicate.not;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
+import static java.util.function.Predicate.not;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -24,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -65,7 +65,8 @@ class AutomaticMergeTest {
   private void mergeAround(Runnable write) {
     var written = new AtomicBoolean();
     try {
-      leader.merge(true,
+      leader.merge(
+          true,
           _ -> {
             if (!written.getAndSet(true)) {
               write.run();

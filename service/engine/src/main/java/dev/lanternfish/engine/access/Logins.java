@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.access;
 
-import java.util.concurrent.CompletionException;
-import dev.lanternfish.engine.coordination.PeerVersions;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.catalog.Bootstrap;
 import dev.lanternfish.catalog.CatalogView;
@@ -14,6 +12,7 @@ import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.audit.AuditRecord;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
 import dev.lanternfish.engine.coordination.Coordinators;
+import dev.lanternfish.engine.coordination.PeerVersions;
 import dev.lanternfish.pgwire.Authenticator;
 import dev.lanternfish.pgwire.ScramVerifier;
 import dev.lanternfish.store.catalog.Catalog;
@@ -21,6 +20,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,8 +46,8 @@ public final class Logins implements Authenticator {
   }
 
   /**
-   * The exchange and the audit's write run beside the read of the catalog, so that a login waits for
-   * one round trip to the store. See journal/an-idle-cluster.md.
+   * The exchange and the audit's write run beside the read of the catalog, so that a login waits
+   * for one round trip to the store. See journal/an-idle-cluster.md.
    */
   @Override
   public Optional<Challenge> challenge(String user, String address) {
@@ -57,7 +57,11 @@ public final class Logins implements Authenticator {
     CompletableFuture<Optional<ScramVerifier>> newest =
         CompletableFuture.supplyAsync(() -> verifier(user), Thread::startVirtualThread);
     Optional<ScramVerifier> guess =
-        mayGuess && !versions.mayBeBehind().applyToEither(newest.handle((_, _) -> true), it -> it).join()
+        mayGuess
+                && !versions
+                    .mayBeBehind()
+                    .applyToEither(newest.handle((_, _) -> true), it -> it)
+                    .join()
             ? lastKnownVerifier(user)
             : Optional.empty();
     return guess.or(() -> await(newest)).map(asked -> new Exchange(user, address, asked, newest));
@@ -126,8 +130,8 @@ public final class Logins implements Authenticator {
   }
 
   /**
-   * The stored password of a user, or one that nothing matches. Empty if another service checks this
-   * user's password.
+   * The stored password of a user, or one that nothing matches. Empty if another service checks
+   * this user's password.
    */
   public Optional<ScramVerifier> verifier(String user) {
     if (store.silence().compareTo(SILENCE) > 0) {

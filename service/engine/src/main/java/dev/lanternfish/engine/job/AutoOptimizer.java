@@ -26,7 +26,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Merges the small and marked files of tables that have changed, wherever that is known to cost no
- * job and no view anything. For the leader, on one thread, which leaves the copying to workers. See journal/automatic-merges.md.
+ * job and no view anything. For the leader, on one thread, which leaves the copying to workers. See
+ * journal/automatic-merges.md.
  */
 public final class AutoOptimizer {
   private static final Logger LOG = LoggerFactory.getLogger(AutoOptimizer.class);

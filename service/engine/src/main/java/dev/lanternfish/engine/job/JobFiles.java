@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.store.Deletions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
@@ -14,7 +13,7 @@ import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.batch.BatchEntry;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.scheduler.piece.PieceLog;
-import dev.lanternfish.store.Chores;
+import dev.lanternfish.store.Deletions;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalog;
@@ -236,13 +235,14 @@ final class JobFiles {
     Deletions.run(
         store,
         keys.stream()
-            .filter(
-                key -> {
-                  Matcher ours = KEY.matcher(key);
-                  return ours.matches()
-                      && !unfinished.contains(ours.group(1))
-                      && UploadNote.settle(services.storage(), key);
-                })
-            .toList()::forEach);
+                .filter(
+                    key -> {
+                      Matcher ours = KEY.matcher(key);
+                      return ours.matches()
+                          && !unfinished.contains(ours.group(1))
+                          && UploadNote.settle(services.storage(), key);
+                    })
+                .toList()
+            ::forEach);
   }
 }

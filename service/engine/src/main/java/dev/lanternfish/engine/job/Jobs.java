@@ -139,7 +139,8 @@ public final class Jobs {
   /**
    * Keeps the calls going while the store does not answer.
    *
-   * @param newest no coordinator had a later one when it was asked, and its revocations are enforced
+   * @param newest no coordinator had a later one when it was asked, and its revocations are
+   *     enforced
    */
   public synchronized void confirmBy(CatalogSnapshot newest, long askedNanos) {
     apply();

@@ -1,10 +1,10 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.core.statement.Requester;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.statement.Requester;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
@@ -39,7 +39,9 @@ public final class MergeWorkers {
     this.membership = membership;
   }
 
-  /** A worker does one at a time, which bounds the memory and the cores that merges take from it. */
+  /**
+   * A worker does one at a time, which bounds the memory and the cores that merges take from it.
+   */
   public static void serve(Rpc rpc, Function<MergeTask, WrittenFile> merger) {
     var turn = new Semaphore(1, true);
     rpc.handleBlocking(

@@ -1,14 +1,12 @@
 package dev.lanternfish.engine.job;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.lanternfish.pgwire.Authenticator;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.catalog.Bootstrap;
 import dev.lanternfish.engine.session.LocalSession;
+import dev.lanternfish.pgwire.Authenticator;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.lang.reflect.Proxy;
@@ -20,6 +18,8 @@ import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** What a query waits for where the store is S3. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -124,7 +124,8 @@ class RemoteStoreTest {
     node.lead(other);
     catalogAnswers = new CompletableFuture<>();
 
-    var login = CompletableFuture.runAsync(() -> challenge("ana").admit(true), Thread::startVirtualThread);
+    var login =
+        CompletableFuture.runAsync(() -> challenge("ana").admit(true), Thread::startVirtualThread);
 
     await().atMost(Duration.ofSeconds(30)).until(() -> keptRecords().contains("10.0.0.7"));
     assertThat(login).isNotDone();
@@ -148,7 +149,8 @@ class RemoteStoreTest {
     }
 
     Authenticator.Challenge challenge = challenge("ana");
-    var login = CompletableFuture.runAsync(() -> challenge.admit(proved), Thread::startVirtualThread);
+    var login =
+        CompletableFuture.runAsync(() -> challenge.admit(proved), Thread::startVirtualThread);
     catalogAnswers.complete(null);
 
     assertThatThrownBy(login::join).hasMessageContaining("try again");

@@ -1,13 +1,12 @@
 package dev.lanternfish.store.catalog;
 
-import dev.lanternfish.store.Deletions;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.Deletions;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.CatalogSnapshot.Versioned;

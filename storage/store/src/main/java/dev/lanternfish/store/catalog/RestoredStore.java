@@ -1,6 +1,5 @@
 package dev.lanternfish.store.catalog;
 
-import java.util.function.Consumer;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import dev.lanternfish.store.ObjectStore;
@@ -8,6 +7,7 @@ import dev.lanternfish.store.StoreException;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;

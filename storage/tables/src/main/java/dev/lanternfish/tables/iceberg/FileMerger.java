@@ -6,7 +6,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.collect.Iterables;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.tables.derived.IndexFiles;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.spi.PageSink;
@@ -15,8 +14,6 @@ import dev.lanternfish.tables.spi.WrittenFile;
 import io.trino.spi.connector.SourcePage;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.apache.iceberg.DeleteFile;
-import org.apache.iceberg.FileScanTask;
 
 /**
  * Copies the rows of several data files into one, on the calling thread, and keeps their identity.

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.iceberg;
 
-import org.apache.iceberg.DataFile;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.MultimapBuilder;
 import com.google.common.collect.Multimaps;
@@ -11,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DeleteFile;
 import org.apache.iceberg.FileScanTask;
 import org.apache.iceberg.TableMetadata;
@@ -20,7 +20,9 @@ public final class MergePolicy {
   /** A file with a full row group is read as fast as a larger one. */
   private static final long SMALL_BYTES = 8 << 20;
 
-  /** Reading so many rows costs several times as much as opening their file, however short they are. */
+  /**
+   * Reading so many rows costs several times as much as opening their file, however short they are.
+   */
   private static final long FEW_ROWS = 1 << 16;
 
   /** Rewriting this much costs no more than the commit. */
@@ -99,9 +101,7 @@ public final class MergePolicy {
   private static boolean hasManyMarks(FileScanTask task, boolean quiet) {
     long marked = task.deletes().stream().mapToLong(DeleteFile::recordCount).sum();
     return marked
-        > (quiet && isSmall(task.file())
-            ? 0
-            : task.file().recordCount() * MOST_MARKED_SHARE);
+        > (quiet && isSmall(task.file()) ? 0 : task.file().recordCount() * MOST_MARKED_SHARE);
   }
 
   /** Makes a group of as many as the commit has room for, unless those are too few. */

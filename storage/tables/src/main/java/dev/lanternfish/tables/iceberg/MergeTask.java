@@ -13,8 +13,10 @@ import org.apache.iceberg.FileScanTask;
  * @param target takes the rows' identity too
  * @param rows how many of the inputs' rows are not marked as deleted
  */
-public record MergeTask(ScanSource.Table source, WriteTarget target, List<Split> inputs, long rows) {
-  public static MergeTask of(ScanSource.Table source, WriteTarget target, List<FileScanTask> files) {
+public record MergeTask(
+    ScanSource.Table source, WriteTarget target, List<Split> inputs, long rows) {
+  public static MergeTask of(
+      ScanSource.Table source, WriteTarget target, List<FileScanTask> files) {
     return new MergeTask(
         source,
         target,
