@@ -22,7 +22,7 @@ import dev.lanternfish.engine.activity.UsageLedger;
 import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.batch.BatchDriver;
 import dev.lanternfish.engine.batch.BatchWorkers;
-import dev.lanternfish.engine.coordination.CommitNotices;
+import dev.lanternfish.engine.coordination.CatalogLinks;
 import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.engine.coordination.LostCommits;
 import dev.lanternfish.engine.coordination.PeerVersions;
@@ -143,7 +143,7 @@ public final class Coordinator implements Backend, AutoCloseable {
             new Admission(catalog, coordinators),
             new BuiltInCatalog());
     calls.reportTo(limits);
-    CommitNotices.exchange(catalog.writePriority(), coordinators);
+    catalog.join(new CatalogLinks(rpc, coordinators));
     jobs = new Jobs(services);
     schedules = new Schedules(services, jobs);
     batches =

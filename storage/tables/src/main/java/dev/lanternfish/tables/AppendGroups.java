@@ -1,197 +1,94 @@
 package dev.lanternfish.tables;
 
-import static java.util.Objects.requireNonNull;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.store.catalog.Catalog;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import dev.lanternfish.core.Json;
+import dev.lanternfish.store.catalog.Attachments;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
-import dev.lanternfish.tables.iceberg.MetadataFiles;
+import dev.lanternfish.store.catalog.Combiner;
+import dev.lanternfish.tables.iceberg.FileNames;
 import dev.lanternfish.tables.iceberg.TableEditor;
 import dev.lanternfish.tables.spi.WrittenFile;
-import java.util.ArrayList;
-import java.util.HashMap;
+import io.airlift.slice.Slices;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 
 /**
- * Commits the appends to a table that wait together as one snapshot, in one entry of the catalog.
- * Thread-safe. See journal/feeding-a-table.md.
+ * Makes one snapshot of the appends to a table that wait together, on any coordinator, and hands
+ * its metadata files to the others. Thread-safe. See journal/commits-through-the-leader.md.
  */
-final class AppendGroups {
+final class AppendGroups implements Combiner, Attachments {
+  private static final int REMEMBERED_TABLES = 64;
 
-  /** A transaction that adds files to one table, and changes no other. */
-  static final class Append {
-    private final List<WrittenFile> files;
-    private final TableEditor editor;
-    private final Function<CatalogSnapshot, Change> rest;
-    private final CompletableFuture<CatalogSnapshot> outcome = new CompletableFuture<>();
+  /** The files of a transaction that adds to one table, and changes no other. */
+  record Append(FileNames names, List<File> files) {
+    /** A {@link WrittenFile}, as text. */
+    record File(long rows, String description) {}
 
-    /** From the last attempt, which is the one that won. */
-    private @Nullable RuntimeException refusal;
-
-    /**
-     * @param rest gives its changes of other keys, or throws if a catalog does not allow the append
-     */
-    Append(List<WrittenFile> files, TableEditor editor, Function<CatalogSnapshot, Change> rest) {
-      this.files = files;
-      this.editor = editor;
-      this.rest = rest;
+    static Append of(FileNames names, List<WrittenFile> files) {
+      return new Append(
+          names,
+          files.stream()
+              .map(file -> new File(file.rows(), file.description().toString(UTF_8)))
+              .toList());
     }
   }
 
-  private final Catalog catalog;
-  private final MetadataFiles metadata;
+  private record Attempt(TableEntry base, List<JsonNode> appends, String result, long oldestFile) {}
 
-  /** A table is here for as long as a thread commits its groups. Guarded by this. */
-  private final Map<TableName, List<Append>> waiting = new HashMap<>();
+  private final Storage storage;
 
-  AppendGroups(Catalog catalog, MetadataFiles metadata) {
-    this.catalog = catalog;
-    this.metadata = metadata;
+  /** Each table's last, which still serves if it lost its race to a change of something else. */
+  private final Cache<String, Attempt> attempts =
+      Caffeine.newBuilder().maximumSize(REMEMBERED_TABLES).softValues().build();
+
+  AppendGroups(Storage storage) {
+    this.storage = storage;
   }
 
-  /** Returns and throws as {@link Catalog#commit} does. */
-  CatalogSnapshot commit(TableName table, Append append) {
-    if (enqueue(table, append)) {
-      new Group(table, take(table)).commit();
-      if (!retire(table)) {
-        Thread.ofVirtual().name("commit-appends").start(() -> drain(table));
-      }
+  @Override
+  public Change combine(CatalogSnapshot catalog, String key, List<JsonNode> appends) {
+    TableEntry base = catalog.get(key, TableEntry.class).orElseThrow();
+    Attempt attempt = attempts.getIfPresent(key);
+    if (attempt == null || !attempt.base.equals(base) || !attempt.appends.equals(appends)) {
+      attempt = write(base, appends);
+      attempts.put(key, attempt);
     }
-
-    try {
-      return append.outcome.join();
-    } catch (CompletionException e) {
-      throw e.getCause() instanceof RuntimeException cause ? cause : e;
-    }
+    return new TableEntry(base.name(), attempt.result)
+        .following(base, catalog, attempt.oldestFile)
+        .put();
   }
 
-  private void drain(TableName table) {
-    do {
-
-      new Group(table, take(table)).commit();
-
-    } while (!retire(table));
-  }
-
-  /** Returns whether the caller must commit the table's next group. */
-  private synchronized boolean enqueue(TableName table, Append append) {
-    boolean idle = !waiting.containsKey(table);
-    waiting.computeIfAbsent(table, _ -> new ArrayList<>()).add(append);
-    return idle;
-  }
-
-  private synchronized List<Append> take(TableName table) {
-    return requireNonNull(waiting.put(table, new ArrayList<>()));
-  }
-
-  /** None if one of them may have begun on a later catalog. */
-  private synchronized List<Append> takeFor(CatalogSnapshot newest, TableName table) {
-    return newest.version() >= catalog.cached().version() ? take(table) : List.of();
-  }
-
-  /** False if appends are waiting. */
-  private synchronized boolean retire(TableName table) {
-    return waiting.remove(table, List.<Append>of());
-  }
-
-  private final class Group {
-    private record Attempt(TableEntry base, List<Append> appends) {}
-
-    private final TableName table;
-    private final List<Append> members;
-    private final Map<Attempt, String> snapshots = new HashMap<>();
-
-    Group(TableName table, List<Append> members) {
-      this.table = table;
-      this.members = new ArrayList<>(members);
-    }
-
-    /** Gives every member its outcome. */
-    void commit() {
-      try (var _ = TableWork.GROUP_COMMIT.begin()) {
-        prepare();
-        CatalogSnapshot after = catalog.commit(this::propose);
-        for (Append member : members) {
-          if (member.refusal == null) {
-            member.outcome.complete(after);
-          } else {
-            member.outcome.completeExceptionally(member.refusal);
-          }
-        }
-      } catch (RuntimeException e) {
-        if (members.size() > 1 && SqlException.from(e).state() == SqlState.PROGRAM_LIMIT_EXCEEDED) {
-          // A nearly full catalog takes only small changes.
-          members.forEach(member -> new Group(table, List.of(member)).commit());
-        } else {
-          fail(e);
-        }
-      } catch (Error e) {
-        fail(
-            new SqlException(
-                SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-                "the commit may or may not have happened: " + e,
-                e));
-      }
-    }
-
-    private void fail(RuntimeException failure) {
-      members.forEach(member -> member.outcome.completeExceptionally(failure));
-    }
-
-    /**
-     * Writes the snapshot that will most likely be needed, before other tables' commits wait for
-     * it.
-     */
-    private void prepare() {
-      try {
-        var _ = propose(catalog.cached());
-      } catch (SqlException _) {
-        // That version may have been collected. Any other trouble comes again in the commit.
-      }
-    }
-
-    private Change propose(CatalogSnapshot newest) {
-      TableEntry now = TableEntry.find(newest, table).orElse(null);
-      if (!snapshots.isEmpty()
-          && snapshots.keySet().stream().noneMatch(tried -> tried.base.equals(now))) {
-        // The snapshot must be written again anyway, so those that have come since join it.
-        members.addAll(takeFor(newest, table));
-      }
-
-      Change all = Change.NONE;
-      List<Append> accepted = new ArrayList<>();
-      for (Append member : members) {
-        try {
-          member.refusal = null;
-          all = all.and(member.rest.apply(newest.with(all)));
-          accepted.add(member);
-        } catch (RuntimeException e) {
-          member.refusal = e;
-        }
-      }
-      if (accepted.isEmpty()) {
-        return Change.NONE;
-      }
-
+  private Attempt write(TableEntry base, List<JsonNode> sent) {
+    try (var _ = TableWork.GROUP_COMMIT.begin()) {
+      List<Append> appends =
+          sent.stream().map(json -> Json.MAPPER.convertValue(json, Append.class)).toList();
       // The files are named for a member whose snapshot has just been found to be kept.
-      TableEditor editor = accepted.getFirst().editor;
-      TableEntry base = TableEntry.find(newest, table).orElseThrow();
-      String location =
-          snapshots.computeIfAbsent(
-              new Attempt(base, accepted),
-              _ ->
-                  editor.append(
-                      metadata.table(base.metadataLocation()),
-                      accepted.stream().flatMap(member -> member.files.stream()).toList()));
-      return all.and(
-          new TableEntry(table, location).following(base, newest, editor.oldestFile()).put());
+      var editor = new TableEditor(storage.metadata(), storage.deletes(), appends.getFirst().names);
+      String result =
+          editor.append(
+              storage.metadata().table(base.metadataLocation()),
+              appends.stream()
+                  .flatMap(append -> append.files.stream())
+                  .map(file -> new WrittenFile(file.rows, Slices.utf8Slice(file.description)))
+                  .toList());
+      return new Attempt(base, sent, result, editor.oldestFile());
     }
+  }
+
+  @Override
+  public Optional<Files> of(String key, JsonNode value) {
+    return key.startsWith(TableEntry.PREFIX)
+        ? storage.metadata().recent().find(value.path("metadataLocation").asText())
+        : Optional.empty();
+  }
+
+  @Override
+  public void take(Files files) {
+    storage.metadata().recent().add(files);
   }
 }

@@ -80,8 +80,8 @@ final class Committer {
           Change all = staged.replay(newest, true);
           return all.and(last.apply(newest.with(all)));
         };
-    return waiting(
-        () -> tables.appends().commit(table, new AppendGroups.Append(files, editor, rest)));
+    var append = AppendGroups.Append.of(names, files);
+    return waiting(() -> tables.catalog().add(TableEntry.key(table), append, rest));
   }
 
   /** Takes a last step, which is given the catalog without and with the transaction's changes. */

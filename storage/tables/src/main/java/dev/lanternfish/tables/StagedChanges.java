@@ -76,6 +76,10 @@ final class StagedChanges {
     return changes.stream().anyMatch(change -> !Objects.equals(change.before(), change.after()));
   }
 
+  boolean reliesOnRows() {
+    return changes.stream().anyMatch(change -> change.reliance() == TableChange.Reliance.ROWS);
+  }
+
   /** What has been done so far to the table that the view has as this entry. */
   TableChange changeOf(TableEntry entry) {
     return changes.stream()

@@ -44,7 +44,6 @@ public final class Tables {
 
   private final Storage storage;
   private final Catalog catalog;
-  private final AppendGroups appends;
 
   /** For each open transaction or {@link Hold}, the oldest version that it needs. */
   private final Map<Object, Long> openVersions = new ConcurrentHashMap<>();
@@ -75,7 +74,8 @@ public final class Tables {
   public Tables(Storage storage, Catalog catalog) {
     this.storage = storage;
     this.catalog = catalog;
-    appends = new AppendGroups(catalog, storage.metadata());
+    var appends = new AppendGroups(storage);
+    catalog.extendWith(appends, appends);
   }
 
   /**
@@ -303,10 +303,6 @@ public final class Tables {
 
   Catalog catalog() {
     return catalog;
-  }
-
-  AppendGroups appends() {
-    return appends;
   }
 
   Storage storage() {

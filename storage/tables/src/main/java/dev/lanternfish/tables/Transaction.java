@@ -483,7 +483,10 @@ public final class Transaction implements AutoCloseable {
    * @throws SqlException 08007 if the outcome is unknown
    */
   public CatalogSnapshot commit(Function<CatalogSnapshot, Change> last) {
-    if (deferred instanceof Deferred append && !staged.hasEditedTables()) {
+    // In a group, it would not see the appends to other tables in the same entry.
+    if (deferred instanceof Deferred append
+        && !staged.hasEditedTables()
+        && !staged.reliesOnRows()) {
       try {
         return committer().commitInGroup(append.table, append.files, last);
       } finally {

@@ -1,6 +1,7 @@
 package dev.lanternfish.store.catalog;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
+import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.Impatience;
@@ -26,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * A map from key to JSON that any number of processes share through a store. A commit is a
  * put-if-absent of the log's next number, so commits are serial, atomic and durable.
  *
- * <p>Thread-safe. One committing thread writes a single entry for all who are waiting.
+ * <p>Thread-safe. One committing thread writes a single entry for all who are waiting, also in the
+ * processes that have {@linkplain #join joined} this one.
  */
 public final class Catalog {
   static final int CHECKPOINT_INTERVAL = 100;
@@ -35,11 +37,19 @@ public final class Catalog {
   private final ObjectStore store;
   private final CatalogLog log;
   private final LogReader reader;
+  private final RoundTrips roundTrips;
+  private final EntryRace races;
+  private final Turns turns;
   private final LogWriter writer;
+  private final CommitQueue commits;
+  private final Reports reports;
   private final SharedReads<CatalogSnapshot> reads;
   private final WritePriority writes;
   private final Sleeper sleeper;
   private final Migration migration;
+
+  /** Null unless this process has colleagues. */
+  private volatile @Nullable Follower follower;
 
   /** When the first read began that has had no answer since, or null. */
   private volatile @Nullable Long unansweredSince;
@@ -54,13 +64,17 @@ public final class Catalog {
   public Catalog(ObjectStore store, Sleeper sleeper, Migration migration) {
     this.store = store;
     this.log = new CatalogLog(store);
-    var roundTrips = new RoundTrips(sleeper);
+    roundTrips = new RoundTrips(sleeper);
     writes = new WritePriority(store.isRemote(), roundTrips);
     reader = new LogReader(store, log, writes, roundTrips);
     reads = new SharedReads<>(this::readAndSettle, writes, roundTrips);
     this.sleeper = sleeper;
     this.migration = migration;
-    writer = new LogWriter(store, log, reader, writes, sleeper, this::snapshot);
+    races = new EntryRace(store, log, reader, reads, writes, sleeper);
+    turns = new Turns(sleeper);
+    writer = new LogWriter(store, reader, races, turns, sleeper, this::readStore);
+    commits = new CommitQueue(reader, writer, sleeper, this::snapshot);
+    reports = new Reports(log, reader, roundTrips);
   }
 
   public Catalog(ObjectStore store, Sleeper sleeper) {
@@ -75,11 +89,43 @@ public final class Catalog {
    * From now on, this process takes turns at committing whenever the catalog shows other writers.
    */
   public void takeTurnsIf(Predicate<CatalogSnapshot> hasOtherWriters) {
-    writer.takeTurnsIf(hasOtherWriters);
+    turns.takeIf(hasOtherWriters);
   }
 
-  /** For processes that read the catalog all the time to tell each other of their writes. */
-  public WritePriority writePriority() {
+  /**
+   * From now on, this process commits through a leader while one answers in time, and on a remote
+   * store reads through it. It does the same for those who take it for theirs.
+   */
+  public void join(Colleagues colleagues) {
+    log.recent().startKeeping();
+    colleagues.answer(
+        Messages.WRITING,
+        (_, notice) -> {
+          turns.noteRival();
+          writes.hear(notice);
+          return true;
+        });
+    writes.announceTo(
+        notice -> {
+          for (Colleagues.Colleague other : colleagues.others()) {
+            var _ = other.call(Messages.WRITING, notice);
+          }
+        });
+    new Leader(writer, reports, roundTrips, sleeper)
+        .serve(colleagues, this::readStore, this::settleHere);
+    var joined = new Follower(colleagues, log, reader, races, reports, roundTrips, sleeper);
+    joined.listen(turns::noteRival);
+    commits.forwardWith(joined);
+    follower = joined;
+  }
+
+  /** Says how {@link #add} makes values, and which files travel with them. Precedes any join. */
+  public void extendWith(Combiner combiner, Attachments attachments) {
+    writer.combineWith(combiner);
+    reports.attach(attachments);
+  }
+
+  WritePriority writePriority() {
     return writes;
   }
 
@@ -88,12 +134,37 @@ public final class Catalog {
     return StoreIdentity.of(cached()).orElseThrow();
   }
 
-  /** The catalog with every commit acknowledged so far, by any process. Costs two reads or more. */
+  /** The catalog with every commit acknowledged so far, by any process. Costs a round trip. */
   public CatalogSnapshot snapshot() {
+    noteAsked();
+    // A local store answers sooner than a leader does.
+    if (store.isRemote() && follower instanceof Follower via && via.read().isPresent()) {
+      noteAnswered();
+      CatalogSnapshot current = cached();
+      if (!races.isUnsettled(current)) {
+        return current;
+      }
+    }
+    return readStore();
+  }
+
+  private CatalogSnapshot readStore() {
+    noteAsked();
+    CatalogSnapshot read = reads.get();
+    noteAnswered();
+    return read;
+  }
+
+  private void noteAsked() {
     if (unansweredSince == null) {
       unansweredSince = sleeper.nanoTime();
     }
-    return reads.get();
+  }
+
+  private void noteAnswered() {
+    unreadable = false;
+    unansweredSince = null;
+    answeredAt = sleeper.nanoTime();
   }
 
   /** For opening, before any other thread has this. A later read may miss its last commit. */
@@ -112,27 +183,21 @@ public final class Catalog {
       }
       throw e;
     }
-    unreadable = false;
-    unansweredSince = null;
-    answeredAt = sleeper.nanoTime();
-    long number = current.version() + 1;
-    if (number != writer.lastUndecided()) {
-      return current;
-    }
+    noteAnswered();
     // The lost entry could still land after this read had missed it. Take its number first.
-    return settleAfter(current);
+    return races.isUnsettled(current) ? races.takeNextNumber(current) : current;
   }
 
   /** The number of the last entry whose outcome was unknown, for other processes to settle. */
   public long lastUndecided() {
-    return writer.lastUndecided();
+    return races.lastUndecided();
   }
 
   /**
    * From now on, no snapshot stops just short of this entry. An earlier number is taken by then.
    */
   public void settleBeforeReading(long number) {
-    writer.settleBeforeReading(number);
+    races.settleBeforeReading(number);
   }
 
   /** Makes sure that any commit which is now on its way has either landed, or lost its number. */
@@ -142,7 +207,18 @@ public final class Catalog {
 
   /** The same, right after a read. Returns the newest catalog. */
   public CatalogSnapshot settleAfter(CatalogSnapshot read) {
-    return writer.takeNextNumber(read);
+    return follower instanceof Follower via && via.settleAfter(read).isPresent()
+        ? cached()
+        : settleHere(read);
+  }
+
+  /**
+   * An entry that is being made settles as well as an empty one, which would cost it its number.
+   */
+  private CatalogSnapshot settleHere(CatalogSnapshot read) {
+    sleeper.await(writer.whenRoundEnds(), roundTrips.patience());
+    CatalogSnapshot known = cached();
+    return known.version() > read.version() ? known : races.takeNextNumber(read);
   }
 
   /**
@@ -304,7 +380,19 @@ public final class Catalog {
    */
   public CatalogSnapshot commit(Function<CatalogSnapshot, Change> update) {
     // This thread may write the entry of other commits too.
-    return Impatience.never(() -> writer.commit(update));
+    return Impatience.never(() -> commits.commit(null, null, update));
+  }
+
+  /**
+   * Commits an addition to a key's value. The {@link Combiner} makes one new value of all that wait
+   * together, in any process. Otherwise this is as {@link #commit}.
+   *
+   * @param addition is sent as JSON
+   * @param rest gives the commit's changes of other keys, or throws to refuse it. It sees all that
+   *     comes before in the entry except additions, so it must not depend on those
+   */
+  public CatalogSnapshot add(String key, Object addition, Function<CatalogSnapshot, Change> rest) {
+    return Impatience.never(() -> commits.commit(key, Json.MAPPER.valueToTree(addition), rest));
   }
 
   /** A commit lost every race for the log's next number, though it conflicted with nothing. */

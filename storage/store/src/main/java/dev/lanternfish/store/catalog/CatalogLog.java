@@ -71,6 +71,7 @@ final class CatalogLog {
 
   private final ObjectStore store;
   private final SpareEntries spares;
+  private final RecentEntries recent = new RecentEntries();
 
   CatalogLog(ObjectStore store) {
     this.store = store;
@@ -168,7 +169,13 @@ final class CatalogLog {
     if (!entry.follows(before)) {
       throw overruled(before.version() + 1, entry.previous());
     }
+    recent.add(entry);
     return entry.applyTo(before);
+  }
+
+  /** The last entries that were applied. */
+  RecentEntries recent() {
+    return recent;
   }
 
   private OverruledException overruled(long number, @Nullable UUID other) {

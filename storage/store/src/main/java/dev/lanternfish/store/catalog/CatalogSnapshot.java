@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import dev.lanternfish.core.Json;
-import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -14,11 +13,15 @@ import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 
-/** The catalog as it stood after one log entry. Immutable. */
+/** The catalog as it stood after one log entry. Immutable, and versions share what is unchanged. */
 public final class CatalogSnapshot {
   /** The version of a key that does not exist, and of the empty catalog. */
   public static final long ABSENT = 0;
+
+  private static final long UNCOUNTED = -1;
 
   static final CatalogSnapshot EMPTY = new CatalogSnapshot(ABSENT, null, new TreeMap<>());
 
@@ -68,22 +71,33 @@ public final class CatalogSnapshot {
 
   private final long version;
   private final @Nullable UUID lastEntry;
-  private final SortedMap<String, Versioned> entries;
+  private final PSortedMap<String, Versioned> entries;
   private final @Nullable CatalogSnapshot committed;
 
+  /** The values' length as JSON. Once it has been counted, later versions keep it up. */
+  private volatile long bytes;
+
   CatalogSnapshot(long version, @Nullable UUID lastEntry, SortedMap<String, Versioned> entries) {
-    this(version, lastEntry, entries, null);
+    this(version, lastEntry, persistent(entries), null, UNCOUNTED);
   }
 
   private CatalogSnapshot(
       long version,
       @Nullable UUID lastEntry,
-      SortedMap<String, Versioned> entries,
-      @Nullable CatalogSnapshot committed) {
+      PSortedMap<String, Versioned> entries,
+      @Nullable CatalogSnapshot committed,
+      long bytes) {
     this.version = version;
     this.lastEntry = lastEntry;
     this.entries = entries;
     this.committed = committed;
+    this.bytes = bytes;
+  }
+
+  private static PSortedMap<String, Versioned> persistent(SortedMap<String, Versioned> entries) {
+    return entries instanceof PSortedMap<String, Versioned> same
+        ? same
+        : TreePMap.fromSortedMap(entries);
   }
 
   /** The number of the last log entry included. */
@@ -98,7 +112,7 @@ public final class CatalogSnapshot {
   }
 
   public boolean containsAny(String prefix) {
-    return !entries.subMap(prefix, prefix + Character.MAX_VALUE).isEmpty();
+    return entries.ceilingKey(prefix) instanceof String first && first.startsWith(prefix);
   }
 
   public boolean contains(String key) {
@@ -113,17 +127,21 @@ public final class CatalogSnapshot {
   /** The values whose keys start with the prefix, by the rest of the key. */
   public <T> SortedMap<String, T> list(String prefix, Class<T> type) {
     SortedMap<String, T> values = new TreeMap<>();
-    entries.tailMap(prefix).keySet().stream()
-        .takeWhile(key -> key.startsWith(prefix))
-        .forEach(key -> values.put(key.substring(prefix.length()), get(key, type).orElseThrow()));
+    for (Map.Entry<String, Versioned> entry = entries.ceilingEntry(prefix);
+        entry != null && entry.getKey().startsWith(prefix);
+        entry = entries.higherEntry(entry.getKey())) {
+      values.put(entry.getKey().substring(prefix.length()), entry.getValue().as(type));
+    }
     return values;
   }
 
   /** How the catalog would look after a change: a transaction's view of its own writes. */
   public CatalogSnapshot with(Change change) {
-    return change.isEmpty()
-        ? this
-        : new CatalogSnapshot(version, lastEntry, next(change, null).entries, committed());
+    if (change.isEmpty()) {
+      return this;
+    }
+    CatalogSnapshot next = next(change, null);
+    return new CatalogSnapshot(version, lastEntry, next.entries, committed(), next.bytes);
   }
 
   /** Only some keys, for keeping long. It shares the values that a newer version still has. */
@@ -172,19 +190,25 @@ public final class CatalogSnapshot {
   }
 
   CatalogSnapshot next(Change change, @Nullable UUID entry) {
-    SortedMap<String, Versioned> next = new TreeMap<>(entries);
-    change
-        .writes()
-        .forEach(
-            (key, value) ->
-                value.ifPresentOrElse(
-                    json -> next.put(key, new Versioned(version + 1, json)),
-                    () -> next.remove(key)));
-    return new CatalogSnapshot(version + 1, entry, next);
+    PSortedMap<String, Versioned> next = entries;
+    long size = bytes;
+    for (Map.Entry<String, Optional<JsonNode>> write : change.writes().entrySet()) {
+      String key = write.getKey();
+      Versioned value = write.getValue().map(json -> new Versioned(version + 1, json)).orElse(null);
+      if (size != UNCOUNTED) {
+        size += bytesOf(value) - bytesOf(entries.get(key));
+      }
+      next = value == null ? next.minus(key) : next.plus(key, value);
+    }
+    return new CatalogSnapshot(version + 1, entry, next, null, size);
   }
 
-  SortedMap<String, Versioned> entries() {
-    return Collections.unmodifiableSortedMap(entries);
+  private static long bytesOf(@Nullable Versioned value) {
+    return value == null ? 0 : value.bytes();
+  }
+
+  PSortedMap<String, Versioned> entries() {
+    return entries;
   }
 
   /** The id of the last log entry included, unless that has format 1. */
@@ -193,6 +217,14 @@ public final class CatalogSnapshot {
   }
 
   long bytes() {
-    return entries.values().stream().mapToLong(Versioned::bytes).sum();
+    return counted().bytes;
+  }
+
+  /** This version, from which no later one has to count its {@link #bytes} anew. */
+  CatalogSnapshot counted() {
+    if (bytes == UNCOUNTED) {
+      bytes = entries.values().stream().mapToLong(Versioned::bytes).sum();
+    }
+    return this;
   }
 }

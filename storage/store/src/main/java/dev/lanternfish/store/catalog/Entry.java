@@ -1,6 +1,7 @@
 package dev.lanternfish.store.catalog;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.store.catalog.CatalogSnapshot.Versioned;
 import java.time.Instant;
@@ -11,6 +12,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
+import org.pcollections.PSortedMap;
 
 /**
  * One commit, as it is stored.
@@ -19,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * @param previous the id of the entry before, if that is known
  * @param at by the writer's clock; null in format 1
  * @param previousRaisedAt {@link Head#raisedAt} of the entry before, which the head forgets next
+ * @param proposals the ids of those that it holds. Null if there are none, and before format 5
  */
 @JsonIgnoreProperties("format")
 record Entry(
@@ -26,7 +29,8 @@ record Entry(
     @Nullable UUID previous,
     @Nullable Instant at,
     @Nullable Instant previousRaisedAt,
-    List<Write> writes) {
+    List<Write> writes,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<UUID> proposals) {
   /** One key's change. What it replaced is kept, so that earlier versions can be rebuilt. */
   record Write(String key, @Nullable JsonNode value, @Nullable Versioned replaced) {
     Optional<JsonNode> newValue() {
@@ -52,7 +56,16 @@ record Entry(
                         write.getKey(),
                         write.getValue().orElse(null),
                         base.entries().get(write.getKey())))
-            .toList());
+            .toList(),
+        null);
+  }
+
+  Entry holding(List<UUID> ids) {
+    return new Entry(id, previous, at, previousRaisedAt, writes, List.copyOf(ids));
+  }
+
+  boolean holds(UUID proposal) {
+    return proposals != null && proposals.contains(proposal);
   }
 
   /** Format 1 named no predecessors, and none of its entries comes after one of format 2. */
@@ -60,15 +73,24 @@ record Entry(
     return at == null ? before.lastEntry() == null : Objects.equals(previous, before.lastEntry());
   }
 
-  CatalogSnapshot applyTo(CatalogSnapshot before) {
+  static Change changeOf(List<Write> writes) {
     SortedMap<String, Optional<JsonNode>> values = new TreeMap<>();
     writes.forEach(write -> values.put(write.key(), write.newValue()));
-    return before.next(new Change(values), at == null ? null : id);
+    return new Change(values);
+  }
+
+  CatalogSnapshot applyTo(CatalogSnapshot before) {
+    return before.next(changeOf(writes), at == null ? null : id);
   }
 
   CatalogSnapshot undoFrom(CatalogSnapshot after) {
-    SortedMap<String, Versioned> entries = new TreeMap<>(after.entries());
-    writes.forEach(write -> entries.compute(write.key(), (_, _) -> write.replaced()));
+    PSortedMap<String, Versioned> entries = after.entries();
+    for (Write write : writes) {
+      entries =
+          write.replaced() instanceof Versioned old
+              ? entries.plus(write.key(), old)
+              : entries.minus(write.key());
+    }
     return new CatalogSnapshot(after.version() - 1, previous, entries);
   }
 }

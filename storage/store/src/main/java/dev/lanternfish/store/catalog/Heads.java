@@ -78,6 +78,15 @@ record Heads(Copy main, Copy twin) {
     return main.covers(version) && twin.covers(version);
   }
 
+  /** Whether both copies are the same, and of this very version. */
+  boolean name(CatalogSnapshot version) {
+    return main.head != null
+        && main.head.equals(twin.head)
+        && main.head.version() == version.version()
+        && main.head.entry() != null
+        && main.head.entry().equals(version.lastEntry());
+  }
+
   Optional<Copy> missing() {
     return Stream.of(twin, main).filter(copy -> copy.head == null).findFirst();
   }

@@ -11,7 +11,9 @@ import dev.lanternfish.store.catalog.CatalogLog.OverruledException;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Predicate;
@@ -53,7 +55,16 @@ final class LogReader {
 
   private volatile boolean trusting;
 
-  private record Raise(long version, @Nullable Instant at) {}
+  /** When the store last showed this process which version is the newest, or null. */
+  private volatile @Nullable Long confirmedAt;
+
+  /** The entry that this process is writing, if any. */
+  private volatile @Nullable UUID expected;
+
+  record Raise(long version, @Nullable Instant at) {}
+
+  /** What a process has seen of the heads. See the fields of the same names. */
+  record Progress(Raise lastRaise, long confirmedFloor, long durable) {}
 
   LogReader(ObjectStore store, CatalogLog log, WritePriority writes, RoundTrips roundTrips) {
     this.store = store;
@@ -71,6 +82,9 @@ final class LogReader {
   /** Returns a version with every commit that was acknowledged before the call. */
   CatalogSnapshot catchUp() {
     CatalogSnapshot start = cached();
+    if (isStillNewest(start)) {
+      return cached();
+    }
     try {
       if (followPastRivals(start)) {
         return cached();
@@ -89,6 +103,110 @@ final class LogReader {
     }
     reloadCheckpoint();
     return catchUp();
+  }
+
+  /** Asks in one round trip. False if anything is new or amiss, which the full read looks into. */
+  private boolean isStillNewest(CatalogSnapshot known) {
+    if (!store.isRemote() || !isDurable(known) || isBehindHead(known)) {
+      return false;
+    }
+    UUID own = expected;
+    CompletableFuture<Optional<Entry>> next =
+        CompletableFuture.supplyAsync(
+            () -> log.read(known.version() + 1), Thread::startVirtualThread);
+    try {
+      return headsAt(known).isPresent()
+          && next.get()
+              .map(Entry::id)
+              .filter(id -> !id.equals(own) && !id.equals(expected))
+              .isEmpty();
+    } catch (ExecutionException e) {
+      return requireClear(SqlException.from(e.getCause() instanceof Throwable cause ? cause : e));
+    } catch (SqlException e) {
+      return requireClear(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw StoreException.unclear("interrupted while reading the catalog", e);
+    }
+  }
+
+  /** A store that does not answer would not answer the full read either. */
+  private static boolean requireClear(SqlException failure) {
+    if (StoreException.isUnclear(failure)) {
+      throw failure;
+    }
+    return false;
+  }
+
+  /**
+   * Reads the heads. Empty unless both name a confirmed version, in which case no later one had
+   * been acknowledged or served when the call began.
+   */
+  Optional<Heads> headsAt(CatalogSnapshot confirmed) {
+    Optional<Heads> heads =
+        roundTrips
+            .measure(() -> Heads.read(store))
+            .filter(both -> both.name(confirmed) && isDurable(confirmed));
+    if (heads.isPresent()) {
+      note(heads.get().head());
+      noteConfirmed(heads.get());
+    }
+    return heads;
+  }
+
+  /** Says which entry this process is about to write, so that a read need not finish it. */
+  void expect(@Nullable Entry own) {
+    expected = own == null ? null : own.id();
+  }
+
+  /**
+   * Takes up a version whose entry was just won, given {@link #headsAt} the one before. Those may
+   * have been read before the entry was stored, and a pruned number can be won again. So the main
+   * copy is read once more, beside the first swap. False if anything has changed.
+   */
+  boolean raiseFrom(Heads before, CatalogSnapshot next) {
+    Head raise = raiseTo(next);
+    Head value = before.head().max(raise);
+    CompletableFuture<Boolean> unchanged =
+        CompletableFuture.supplyAsync(
+                () -> Heads.Copy.read(store, Heads.MAIN).equals(before.main()),
+                Thread::startVirtualThread)
+            .exceptionally(_ -> false);
+    if (!writer.write(before.twin(), value)
+        || !unchanged.join()
+        || !writer.write(before.main(), value)) {
+      return false;
+    }
+    note(raise);
+    noteConfirmed(before);
+    advance(next);
+    return true;
+  }
+
+  /** Takes up a version that a colleague has confirmed. */
+  void learn(CatalogSnapshot confirmed, Progress theirs) {
+    note(theirs.lastRaise());
+    confirmedFloor.accumulateAndGet(theirs.confirmedFloor(), Math::max);
+    writes.noteDurable(theirs.durable());
+    advance(confirmed);
+  }
+
+  Progress progress() {
+    return new Progress(
+        requireNonNull(lastRaise.get()), confirmedFloor.get(), writes.durableVersion());
+  }
+
+  /** Whether the store has lately shown this process a head, and none is known to be past this. */
+  boolean isLikelyNewest(CatalogSnapshot known) {
+    return isDurable(known)
+        && !isBehindHead(known)
+        && confirmedAt instanceof Long at
+        && roundTrips.clock().nanoTime() - at < roundTrips.patience().toNanos();
+  }
+
+  private void noteConfirmed(Heads heads) {
+    confirmedFloor.accumulateAndGet(heads.head().floor(), Math::max);
+    confirmedAt = roundTrips.clock().nanoTime();
   }
 
   /** Reads again if an entry turns out to have lost its number to a rival. */
@@ -248,7 +366,7 @@ final class LogReader {
         requireLinked(heads.head(), end);
       }
       if (lasts(end, heads) || step.test(heads)) {
-        confirmedFloor.accumulateAndGet(heads.head().floor(), Math::max);
+        noteConfirmed(heads);
         advance(end);
         return true;
       }
@@ -261,8 +379,11 @@ final class LogReader {
    * writer has said that the store acknowledged it, or this process has written it again.
    */
   private boolean lasts(CatalogSnapshot version, Heads heads) {
-    return heads.cover(version.version())
-        && (trusting || !store.canTear() || writes.durableVersion() >= version.version());
+    return heads.cover(version.version()) && (trusting || isDurable(version));
+  }
+
+  private boolean isDurable(CatalogSnapshot version) {
+    return !store.canTear() || writes.durableVersion() >= version.version();
   }
 
   /** Runs a read that writes no raise again. */
@@ -277,10 +398,7 @@ final class LogReader {
 
   /** True if it raised both copies to the snapshot. Otherwise they must be read again. */
   private boolean stepTowards(CatalogSnapshot to, Heads heads) {
-    Raise last = requireNonNull(lastRaise.get());
-    Instant at =
-        last.version() == to.version() ? last.at() : Instant.now().truncatedTo(ChronoUnit.MICROS);
-    Head next = new Head(to.version(), confirmedFloor.get(), to.lastEntry(), at);
+    Head next = raiseTo(to);
     Head value =
         heads.cover(to.version()) ? heads.head().renewed(to.lastEntry()) : heads.head().max(next);
     boolean raised = levelOrRaise(heads, to, value);
@@ -288,6 +406,13 @@ final class LogReader {
       note(next);
     }
     return raised;
+  }
+
+  private Head raiseTo(CatalogSnapshot to) {
+    Raise last = requireNonNull(lastRaise.get());
+    Instant at =
+        last.version() == to.version() ? last.at() : Instant.now().truncatedTo(ChronoUnit.MICROS);
+    return new Head(to.version(), confirmedFloor.get(), to.lastEntry(), at);
   }
 
   /** Copies that differ are only made equal, once the higher is seen to be of a snapshot's log. */
@@ -324,12 +449,15 @@ final class LogReader {
   }
 
   private void note(Head head) {
-    lastRaise.accumulateAndGet(
-        new Raise(head.version(), head.raisedAt()), (a, b) -> a.version() > b.version() ? a : b);
+    note(new Raise(head.version(), head.raisedAt()));
+  }
+
+  private void note(Raise raise) {
+    lastRaise.accumulateAndGet(raise, (a, b) -> a.version() > b.version() ? a : b);
   }
 
   /** Whether a head that has been read is past a snapshot. */
-  boolean isBehindHead(CatalogSnapshot snapshot) {
+  private boolean isBehindHead(CatalogSnapshot snapshot) {
     return requireNonNull(lastRaise.get()).version() > snapshot.version();
   }
 

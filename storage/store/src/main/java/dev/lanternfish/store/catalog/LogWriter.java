@@ -1,362 +1,289 @@
 package dev.lanternfish.store.catalog;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Patience;
+import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.Sleeper;
-import dev.lanternfish.store.StoreException;
+import dev.lanternfish.store.catalog.Proposer.Again;
+import dev.lanternfish.store.catalog.Proposer.Decline;
+import dev.lanternfish.store.catalog.Proposer.Failed;
+import dev.lanternfish.store.catalog.Proposer.Proposal;
+import dev.lanternfish.store.catalog.Proposer.Stands;
+import dev.lanternfish.store.catalog.Proposer.Verdict;
 import io.micrometer.core.instrument.Metrics;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Queue;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.UUID;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Function;
-import java.util.function.Predicate;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Appends to the log, with one entry for all the commits that are waiting. Thread-safe. */
+/**
+ * Appends to the log, with one entry for all the proposers that are waiting. It sends an entry only
+ * once the one before is confirmed. Thread-safe.
+ */
 final class LogWriter {
-  private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
-  private static final int MAX_BATCH = 64;
+  private static final int MOST_PROPOSERS = 64;
 
   private final ObjectStore store;
-  private final CatalogLog log;
   private final LogReader reader;
-  private final WritePriority writes;
+  private final EntryRace races;
+  private final Turns turns;
   private final Sleeper sleeper;
   private final Supplier<CatalogSnapshot> read;
   private final UUID writer = UUID.randomUUID();
-  private final Queue<Request> waiting = new ConcurrentLinkedQueue<>();
+  private final Deque<Proposer> waiting = new ConcurrentLinkedDeque<>();
+  private final Set<Proposer> unfinished = ConcurrentHashMap.newKeySet();
   private final ReentrantLock writing = new ReentrantLock();
 
-  /** Guarded by the writing lock. */
-  private final Turns turns;
+  private volatile Combiner combiner = Combiner.NONE;
 
-  private volatile Predicate<CatalogSnapshot> hasOtherWriters = _ -> false;
+  /** Null unless this process has colleagues. */
+  private volatile @Nullable Consumer<CatalogSnapshot> announce;
 
-  /** The number of the last entry that is known to have been sent with no word of its fate. */
-  private final AtomicLong undecided = new AtomicLong();
+  private volatile CompletableFuture<Void> roundEnd = CompletableFuture.completedFuture(null);
 
-  /** The last number that settling found or made taken. Only repairs use it, one at a time. */
-  private long settled;
+  /** How the last round ended. Guarded by the writing lock. */
+  private LastRound last = LastRound.OTHER;
 
-  /** Whether the thread that holds the writing lock is owed an interrupt. */
-  private boolean interrupted;
+  private enum LastRound {
+    LOST_RACE,
+    HAD_OLD_BASE,
+    OTHER
+  }
 
   LogWriter(
       ObjectStore store,
-      CatalogLog log,
       LogReader reader,
-      WritePriority writes,
+      EntryRace races,
+      Turns turns,
       Sleeper sleeper,
       Supplier<CatalogSnapshot> read) {
     this.store = store;
-    this.log = log;
     this.reader = reader;
-    this.writes = writes;
+    this.races = races;
+    this.turns = turns;
     this.sleeper = sleeper;
     this.read = read;
-    turns = new Turns(sleeper);
   }
 
-  void takeTurnsIf(Predicate<CatalogSnapshot> hasOtherWriters) {
-    this.hasOtherWriters = hasOtherWriters;
+  void combineWith(Combiner combiner) {
+    this.combiner = combiner;
   }
 
-  long lastUndecided() {
-    return undecided.get();
+  /** Takes what tells the colleagues of each confirmed entry, and neither blocks nor throws. */
+  void announceTo(Consumer<CatalogSnapshot> colleagues) {
+    announce = colleagues;
   }
 
-  void settleBeforeReading(long number) {
-    undecided.accumulateAndGet(number, Math::max);
+  /** Completes when the present attempt at an entry is over, if there is one. */
+  CompletableFuture<Void> whenRoundEnds() {
+    return roundEnd;
   }
 
-  /** Writes an empty entry, unless another comes first, and returns the newest catalog. */
-  CatalogSnapshot takeNextNumber(CatalogSnapshot current) {
-    Entry empty = reader.entryAfter(current, Change.NONE);
-    long number = current.version() + 1;
-    boolean won =
-        writes.repair(
-            _ ->
-                settled < number
-                    && reader.cached().version() < number
-                    && settleWith(number, empty));
-    CatalogSnapshot newest = reader.catchUp();
-    if (won && newest.version() > current.version()) {
-      checkpointIfDue(log.apply(empty, current));
-    }
-    return newest;
-  }
-
-  private boolean settleWith(long number, Entry empty) {
-    Entry winner = writes.write(() -> decide(number, empty));
-    settled = number;
-    return winner.id().equals(empty.id());
-  }
-
-  /** See {@link Catalog#commit}. */
-  CatalogSnapshot commit(Function<CatalogSnapshot, Change> update) {
-    Request request = new Request(update, new Patience(sleeper));
-    waiting.add(request);
+  /** Returns once the proposer has heard its last verdict. This thread may write for others too. */
+  void serve(Proposer proposer) {
+    unfinished.add(proposer);
+    waiting.add(proposer);
     writing.lock();
     try {
-      while (!request.done) {
-        if (hasOtherWriters.test(reader.cached())) {
-          turns.awaitTurn();
-          interrupted |= Thread.interrupted();
-        }
-        commitBatch(
-            Stream.generate(waiting::poll)
-                .limit(MAX_BATCH)
-                .takeWhile(next -> next != null)
-                .toList());
+      while (unfinished.contains(proposer)) {
+        turns.awaitTurn(reader.cached());
+        EntryRace.putOffInterrupt();
+        runRound();
       }
     } finally {
-      if (interrupted) {
-        interrupted = false;
-        Thread.currentThread().interrupt();
-      }
       writing.unlock();
     }
-    return request.outcome();
   }
 
-  private void commitBatch(List<Request> batch) {
+  private void runRound() {
+    // An addition's checks must see every other change of its key.
+    List<Proposer> members =
+        Stream.generate(waiting::poll)
+            .limit(MOST_PROPOSERS)
+            .takeWhile(Objects::nonNull)
+            .sorted(Comparator.comparing(member -> member.key() != null))
+            .toList();
+    var round = new Round(members);
+    roundEnd = new CompletableFuture<>();
+    Verdict verdict;
     try {
-      CatalogSnapshot result = commitUntilWon(batch);
-      batch.forEach(request -> request.result = result);
+      verdict = round.run();
     } catch (RuntimeException e) {
-      batch.forEach(request -> request.failure = e);
+      verdict = new Failed(e);
     } catch (Error e) {
-      // This thread's own commit may still be waiting, and another thread would make it.
-      SqlException failure = SqlException.from(e);
-      batch.forEach(request -> request.failure = failure);
-    } finally {
-      batch.forEach(request -> request.done = true);
+      SqlException error = SqlException.from(e);
+      verdict = new Failed(round.sent ? EntryRace.unknownOutcome(error.getMessage(), e) : error);
+    }
+    roundEnd.complete(null);
+    for (Proposer member : members.reversed()) {
+      if (member.hear(round.leftOut.getOrDefault(member, verdict))) {
+        waiting.addFirst(member);
+      } else {
+        unfinished.remove(member);
+      }
     }
   }
 
-  private CatalogSnapshot commitUntilWon(List<Request> batch) {
-    Patience patience = batch.getFirst().patience;
-    for (boolean lost = false; ; lost = true) {
+  /** One attempt at one number. */
+  private final class Round {
+    private final List<Proposer> members;
+    private final Map<Proposer, Verdict> leftOut = new HashMap<>();
+    private final List<UUID> proposals = new ArrayList<>();
+    private final Map<String, List<JsonNode>> additions = new LinkedHashMap<>();
+    private Change changes = Change.NONE;
+    private boolean sent;
+
+    /** Whether the base is from a read that began after the last of the commits did. */
+    private boolean fresh;
+
+    Round(List<Proposer> members) {
+      this.members = members;
+    }
+
+    Verdict run() {
       long start = sleeper.nanoTime();
-      CatalogSnapshot base = untilAnswered(patience, lost ? this::afterLostRace : read);
-      Change combined = Change.NONE;
-      for (Request request : batch) {
-        combined = combined.and(request.propose(base.with(combined)));
+      CatalogSnapshot base = chooseBase();
+      if (!gather(base)) {
+        last = LastRound.HAD_OLD_BASE;
+        return new Again();
       }
-      if (combined.isEmpty()) {
-        return base;
+      if (changes.isEmpty() && additions.isEmpty()) {
+        return proposals.isEmpty() || isNewest(base) ? new Stands(base) : new Again();
+      }
+      if (!combine(base)) {
+        return new Again();
       }
       if (base.lastEntry() == null) {
-        untilAnswered(
-            patience,
+        EntryRace.untilAnswered(
+            patience(),
             () ->
                 Heads.create(store, new Head(base.version(), CatalogSnapshot.ABSENT, null, null)));
       }
-      Entry entry = reader.entryAfter(base, combined.and(StoreIdentity.recordWriter(base, writer)));
-      try {
-        Race race = writes.write(() -> race(base, entry));
-        CatalogSnapshot result =
-            race.confirmed() instanceof CatalogSnapshot own
-                ? own
-                : confirm(base, race.winner(), reader::confirmRead);
-        if (entry.id().equals(result.lastEntry())) {
-          Metrics.counter("lanternfish.catalog.entries").increment();
-          turns.won(start);
-          checkpointIfDue(result);
-          return result;
+      Entry entry =
+          reader
+              .entryAfter(base, changes.and(StoreIdentity.recordWriter(base, writer)))
+              .holding(proposals);
+      sent = true;
+      EntryRace.Won won = races.race(base, entry);
+      if (announce instanceof Consumer<CatalogSnapshot> colleagues) {
+        colleagues.accept(won.catalog());
+      }
+      if (!won.entry().id().equals(entry.id())) {
+        Metrics.counter("lanternfish.catalog.lost.races").increment();
+        last = LastRound.LOST_RACE;
+        turns.noteRival();
+        return new Again();
+      }
+      Metrics.counter("lanternfish.catalog.entries").increment();
+      turns.won(start);
+      checkpointIfDue(won.catalog());
+      return new Stands(won.catalog());
+    }
+
+    private Patience patience() {
+      return members.getFirst().patience();
+    }
+
+    /**
+     * Winning the next number proves that the base was the newest, so a read is needed only to make
+     * that likely. A process with colleagues hears of nearly every entry, and the loser of a race
+     * has just read the head.
+     */
+    private CatalogSnapshot chooseBase() {
+      boolean allSealed = members.stream().filter(Proposer::seal).count() == members.size();
+      boolean mayGuess =
+          last == LastRound.LOST_RACE
+              || (last == LastRound.OTHER && announce != null && store.isRemote());
+      last = LastRound.OTHER;
+      CatalogSnapshot known = reader.cached();
+      if (mayGuess && reader.isLikelyNewest(known) && !races.isUnsettled(known)) {
+        return known;
+      }
+      fresh = allSealed;
+      return EntryRace.untilAnswered(patience(), read);
+    }
+
+    /** A refusal, or a change of nothing, holds only if no commit was missed. */
+    private boolean isNewest(CatalogSnapshot base) {
+      return fresh || EntryRace.untilAnswered(patience(), read).version() == base.version();
+    }
+
+    /** False if a member knows a later version. */
+    private boolean gather(CatalogSnapshot base) {
+      for (Proposer member : members) {
+        switch (member.propose(base, changes)) {
+          case Proposal proposal -> {
+            proposals.add(proposal.id());
+            changes = changes.and(proposal.change());
+            if (member.key() instanceof String key && !proposal.additions().isEmpty()) {
+              additions.computeIfAbsent(key, _ -> new ArrayList<>()).addAll(proposal.additions());
+            }
+          }
+          case Decline.NO_ANSWER -> leftOut.put(member, new Again());
+          case Decline.BASE_IS_OLD -> {
+            return false;
+          }
         }
-      } catch (Error e) {
-        settleBeforeReading(base.version() + 1);
-        throw unknownOutcome(SqlException.from(e).getMessage(), e);
       }
-      Metrics.counter("lanternfish.catalog.lost.races").increment();
-      if (patience.isSpent()) {
-        throw new Catalog.OutracedException();
-      }
+      return true;
     }
-  }
 
-  /** The entry that took a number and, if that is ours, the catalog after it. */
-  private record Race(Entry winner, @Nullable CatalogSnapshot confirmed) {}
-
-  private Race race(CatalogSnapshot base, Entry entry) {
-    Entry winner = decide(base.version() + 1, entry);
-    return new Race(
-        winner, winner.id().equals(entry.id()) ? confirm(base, winner, reader::confirmWon) : null);
-  }
-
-  /** Confirming the winner has just read the head, so the loser saves two round trips. */
-  private CatalogSnapshot afterLostRace() {
-    CatalogSnapshot known = reader.cached();
-    return reader.isBehindHead(known) || known.version() + 1 == undecided.get()
-        ? read.get()
-        : known;
-  }
-
-  /**
-   * A number under the floor proves nothing: its first winner may have been this very entry, or
-   * another. So the commit is never made again.
-   */
-  private CatalogSnapshot confirm(
-      CatalogSnapshot base, Entry winner, Predicate<CatalogSnapshot> takeUp) {
-    try {
-      if (takeUp(base, winner, takeUp, LogReader.MOST_RIVALS) instanceof CatalogSnapshot result) {
-        return result;
-      }
-    } catch (SqlException e) {
-      throw unknownOutcome(e.getMessage(), e);
-    }
-    throw unknownOutcome("its coordinator was paused for longer than the log is kept", null);
-  }
-
-  /** The catalog after an entry, or after the rival that the head names instead. Null if pruned. */
-  private @Nullable CatalogSnapshot takeUp(
-      CatalogSnapshot base, Entry entry, Predicate<CatalogSnapshot> confirm, int rivalsLeft) {
-    Patience patience = new Patience(sleeper);
-    CatalogSnapshot result = log.apply(entry, base);
-    try {
-      return untilAnswered(patience, () -> confirm.test(result)) ? result : null;
-    } catch (CatalogLog.OverruledException e) {
-      if (rivalsLeft == 0) {
-        throw e;
-      }
-      Entry rival = untilAnswered(patience, () -> log.require(result.version(), e.other));
-      return takeUp(base, rival, reader::confirmRead, rivalsLeft - 1);
-    } catch (StoreException e) {
-      if (e.state() == SqlState.UNDEFINED_FILE && reader.floorOfBoth() >= result.version()) {
-        return null;
-      }
-      throw e;
-    }
-  }
-
-  private static SqlException unknownOutcome(@Nullable String reason, @Nullable Throwable cause) {
-    return new SqlException(
-        SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-        "the commit may or may not have happened: " + reason,
-        cause);
-  }
-
-  private <T> T untilAnswered(Patience patience, Supplier<T> request) {
-    while (true) {
-      try {
-        return request.get();
-      } catch (StoreException e) {
-        if (!e.isUnclear() || patience.isSpent()) {
-          throw e;
+    /** False if a key's additions failed. The other members may have built on their changes. */
+    private boolean combine(CatalogSnapshot base) {
+      CatalogSnapshot current = base.with(changes);
+      Map<String, RuntimeException> failures = new ConcurrentHashMap<>();
+      List<Change> combined =
+          Requests.map(
+              additions.entrySet(),
+              group -> {
+                try {
+                  return combiner.combine(current, group.getKey(), group.getValue());
+                } catch (RuntimeException e) {
+                  failures.put(group.getKey(), e);
+                  return Change.NONE;
+                }
+              });
+      changes = combined.stream().reduce(changes, Change::and);
+      // The files of a base that has been replaced may have been collected.
+      if (!failures.isEmpty() && isNewestNow(base)) {
+        for (Proposer member : members) {
+          if (member.key() instanceof String key
+              && failures.get(key) instanceof RuntimeException e) {
+            leftOut.putIfAbsent(member, new Failed(e));
+          }
         }
-        pause(patience);
       }
-    }
-  }
-
-  /**
-   * Returns the entry that holds a number, ours or another's. A lost reply leaves the put in doubt,
-   * and a missing key proves nothing while it may still land, so the same bytes are sent again.
-   */
-  private Entry decide(long number, Entry entry) {
-    Patience patience = new Patience(sleeper);
-    boolean inDoubt = false;
-    while (true) {
-      SqlException failure;
-      try {
-        if (log.putIfAbsent(number, entry)) {
-          return entry;
-        }
-        inDoubt = true;
-        Entry found =
-            store
-                .find(CatalogLog.entryKey(number), () -> log.read(number))
-                .orElseThrow(() -> unreadable(number));
-        if (found.id().equals(entry.id())) {
-          log.keepSpare(number, entry);
-        }
-        return found;
-      } catch (RuntimeException e) {
-        inDoubt |= !(e instanceof StoreException refusal) || refusal.isUnclear();
-        failure = SqlException.from(e);
-      }
-      // An empty entry is nobody's commit, so nobody is told that its outcome is unknown.
-      if (!inDoubt || entry.writes().isEmpty()) {
-        throw failure;
-      }
-      if (patience.isSpent()) {
-        settleBeforeReading(number);
-        throw unknownOutcome(failure.getMessage(), failure);
-      }
-      pause(patience);
-    }
-  }
-
-  /** An interrupt would fail each further request to S3, for the whole batch, so it is put off. */
-  private void pause(Patience patience) {
-    interrupted |= Thread.interrupted();
-    patience.pause();
-  }
-
-  private void checkpointIfDue(CatalogSnapshot snapshot) {
-    if (snapshot.version() % Catalog.CHECKPOINT_INTERVAL == 0) {
-      try {
-        log.checkpoint(snapshot);
-      } catch (RuntimeException | Error e) {
-        // The commit has happened, even if the heap has no room for a copy of the catalog.
-        LOG.warn("Could not write catalog checkpoint {}", snapshot.version(), e);
-      }
-    }
-  }
-
-  private static StoreException unreadable(long number) {
-    return StoreException.unclear("the store does not return catalog entry " + number, null);
-  }
-
-  /** One caller's commit. Its fields are guarded by the writing lock. */
-  private static final class Request {
-    private final Function<CatalogSnapshot, Change> update;
-    private final Patience patience;
-    private boolean done;
-    private @Nullable CatalogSnapshot result;
-    private @Nullable RuntimeException refusal;
-    private @Nullable RuntimeException failure;
-
-    Request(Function<CatalogSnapshot, Change> update, Patience patience) {
-      this.update = update;
-      this.patience = patience;
+      return failures.isEmpty();
     }
 
-    /** A refusal stands only if this attempt wins, as it may rest on the batch's other changes. */
-    Change propose(CatalogSnapshot current) {
-      refusal = null;
-      try {
-        Change change = update.apply(current);
-        SizeLimits.check(current, change);
-        return change;
-      } catch (RuntimeException e) {
-        refusal = e;
-        return Change.NONE;
-      }
+    private boolean isNewestNow(CatalogSnapshot base) {
+      fresh = false;
+      return isNewest(base);
     }
 
-    CatalogSnapshot outcome() {
-      if (refusal != null) {
-        throw refusal;
+    /** With colleagues, all of their commits would wait for it. */
+    private void checkpointIfDue(CatalogSnapshot won) {
+      if (announce == null || !store.isRemote()) {
+        races.checkpointIfDue(won);
+      } else if (won.version() % Catalog.CHECKPOINT_INTERVAL == 0) {
+        Thread.ofVirtual().name("checkpoint").start(() -> races.checkpointIfDue(won));
       }
-      if (result != null) {
-        return result;
-      }
-      throw failure != null
-          ? failure
-          : new SqlException(
-              SqlState.TRANSACTION_RESOLUTION_UNKNOWN,
-              "the committing thread died; the commit may or may not have happened");
     }
   }
 }

@@ -3,9 +3,9 @@ package dev.lanternfish.store.catalog;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.StoreException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -21,7 +21,7 @@ final class SharedReads<T> {
   private static final int MOST_DOUBLINGS = 3;
   private static final int ROUND_TRIPS_PER_WAIT = 12;
 
-  private record Next<T>(CompletableFuture<Void> start, CompletableFuture<T> result) {}
+  private record Next<T>(CompletableFuture<Boolean> start, CompletableFuture<T> result) {}
 
   private final Supplier<T> read;
   private final WritePriority writes;
@@ -59,32 +59,51 @@ final class SharedReads<T> {
       open++;
       return null;
     }
-    var start = new CompletableFuture<Void>();
+    var waiting =
+        new Next<T>(
+            open == 0
+                ? CompletableFuture.completedFuture(true)
+                : roundTrips.clock().after(waitForOpenReads()),
+            new CompletableFuture<>());
+    next = waiting;
     // It has a thread of its own, so that one caller's cancel fails no other.
-    next =
-        new Next<>(
-            start,
-            start
-                .thenCompose(_ -> writes.whenClear())
-                .thenApplyAsync(_ -> readForAll(), Thread::startVirtualThread));
-    var _ = start.completeOnTimeout(null, waitForOpenReads().toNanos(), TimeUnit.NANOSECONDS);
-    return next.result;
+    var _ =
+        waiting
+            .start
+            .thenCompose(_ -> writes.whenClear())
+            .thenRunAsync(() -> readFor(waiting), Thread::startVirtualThread);
+    return waiting.result;
+  }
+
+  /**
+   * Gives those who are waiting the result of a read that has yet to begin. If that is empty, they
+   * wait for another.
+   */
+  synchronized void serveWaitingWith(CompletableFuture<Optional<T>> other) {
+    if (next instanceof Next<T> waiting) {
+      next = null;
+      var _ =
+          other.thenAcceptAsync(
+              found ->
+                  waiting.result.completeAsync(() -> found.orElseGet(this::get), Runnable::run),
+              Thread::startVirtualThread);
+    }
   }
 
   private Duration waitForOpenReads() {
-    return open == 0
-        ? Duration.ZERO
-        : roundTrips.times(
-            ROUND_TRIPS_PER_WAIT,
-            SHORTEST_WAIT.multipliedBy(1L << Math.min(open - 1, MOST_DOUBLINGS)));
+    return roundTrips.times(
+        ROUND_TRIPS_PER_WAIT, SHORTEST_WAIT.multipliedBy(1L << Math.min(open - 1, MOST_DOUBLINGS)));
   }
 
-  private T readForAll() {
+  private void readFor(Next<T> waiting) {
     synchronized (this) {
+      if (!waiting.equals(next)) {
+        return;
+      }
       next = null;
       open++;
     }
-    return readAndHandOn();
+    var _ = waiting.result.completeAsync(this::readAndHandOn, Runnable::run);
   }
 
   private T readAndHandOn() {
@@ -94,7 +113,7 @@ final class SharedReads<T> {
       synchronized (this) {
         open--;
         if (next != null) {
-          next.start.complete(null);
+          next.start.complete(true);
         }
       }
     }

@@ -22,16 +22,13 @@ import java.util.function.Supplier;
  * <p>Only speed depends on it: a notice may be lost or late, and every hold runs out. Thread-safe.
  * See journal/commits-before-reads.md.
  */
-public final class WritePriority {
-  private static final Duration SHORTEST_HOLD = Duration.ofSeconds(1);
-  private static final int ROUND_TRIPS_PER_HOLD = 12;
-
+final class WritePriority {
   /**
    * Says that a hold begins or has ended. The two may arrive in either order.
    *
    * @param durable a version that the store has acknowledged in both copies of the head
    */
-  public record Notice(UUID hold, boolean ended, long durable) {}
+  record Notice(UUID hold, boolean ended, long durable) {}
 
   /** A write that finishes another's commit. */
   interface Repair<T> {
@@ -52,7 +49,7 @@ public final class WritePriority {
   }
 
   /** Takes a way to make the other processes {@link #hear}, which neither blocks nor throws. */
-  public void announceTo(Consumer<Notice> others) {
+  void announceTo(Consumer<Notice> others) {
     this.others = others;
   }
 
@@ -65,7 +62,7 @@ public final class WritePriority {
     durable.accumulateAndGet(version, Math::max);
   }
 
-  public void hear(Notice notice) {
+  void hear(Notice notice) {
     noteDurable(notice.durable());
     var fresh = new CompletableFuture<Void>();
     CompletableFuture<Void> hold = holds.computeIfAbsent(notice.hold(), _ -> fresh);
@@ -145,11 +142,10 @@ public final class WritePriority {
   }
 
   private Duration longestHold() {
-    return roundTrips.times(ROUND_TRIPS_PER_HOLD, SHORTEST_HOLD);
+    return roundTrips.patience();
   }
 
-  private static void after(Duration delay, Runnable action) {
-    CompletableFuture.delayedExecutor(delay.toNanos(), NANOSECONDS, Thread::startVirtualThread)
-        .execute(action);
+  private void after(Duration delay, Runnable action) {
+    var _ = roundTrips.clock().after(delay).thenRunAsync(action, Thread::startVirtualThread);
   }
 }

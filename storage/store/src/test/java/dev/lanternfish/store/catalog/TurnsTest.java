@@ -11,6 +11,11 @@ import org.junit.jupiter.api.Test;
 class TurnsTest implements Sleeper {
   private final Turns turns = new Turns(this);
   private long nanos;
+  private boolean hasRival = true;
+
+  TurnsTest() {
+    turns.takeIf(_ -> true);
+  }
 
   @Override
   public long nanoTime() {
@@ -24,10 +29,13 @@ class TurnsTest implements Sleeper {
 
   private List<Long> pausesInMillis(int commitMillis, int idleMillis) {
     List<Long> pauses = new ArrayList<>();
-    for (int i = 0; i < 5; i++) {
+    for (int i = 0; i < (hasRival ? 5 : 70); i++) {
+      if (hasRival) {
+        turns.noteRival();
+      }
       sleep(Duration.ofMillis(idleMillis));
       long asked = nanos;
-      turns.awaitTurn();
+      turns.awaitTurn(CatalogSnapshot.EMPTY);
       long start = nanos;
       pauses.add(Duration.ofNanos(start - asked).toMillis());
       sleep(Duration.ofMillis(commitMillis));
@@ -39,6 +47,12 @@ class TurnsTest implements Sleeper {
   @Test
   void aBusyWriterLeavesAGapAfterEverySecondEntry() {
     assertThat(pausesInMillis(150, 20)).containsExactly(0L, 0L, 280L, 0L, 280L);
+  }
+
+  @Test
+  void aBusyWriterThatHearsOfNoRivalStillLeavesAGapNowAndThen() {
+    hasRival = false;
+    assertThat(pausesInMillis(150, 20)).filteredOn(pause -> pause > 0).containsExactly(280L, 280L);
   }
 
   @Test

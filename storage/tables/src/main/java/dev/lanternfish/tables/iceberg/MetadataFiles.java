@@ -43,6 +43,8 @@ public final class MetadataFiles implements FileIO {
 
   private final transient Flights<CacheKey<String>, byte[]> flights = new Flights<>();
   private final transient ManifestIndex index = new ManifestIndex(this);
+  private final transient RecentVersions recent =
+      new RecentVersions((uri, content) -> contents.put(cacheKey(uri), content));
 
   public MetadataFiles(Locations locations) {
     this.locations = locations;
@@ -54,6 +56,10 @@ public final class MetadataFiles implements FileIO {
 
   public ManifestIndex index() {
     return index;
+  }
+
+  public RecentVersions recent() {
+    return recent;
   }
 
   public TableMetadata table(String uri) {

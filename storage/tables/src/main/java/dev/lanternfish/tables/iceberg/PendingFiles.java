@@ -1,6 +1,7 @@
 package dev.lanternfish.tables.iceberg;
 
 import dev.lanternfish.store.Requests;
+import dev.lanternfish.store.catalog.Attachments;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.iceberg.inmemory.InMemoryInputFile;
@@ -24,8 +25,10 @@ final class PendingFiles implements FileIO {
     pending.put(uri, content);
   }
 
-  void store() {
+  /** Takes the metadata file, which leads to the others. */
+  void store(String root) {
     Requests.forEach(pending.entrySet(), file -> stored.write(file.getKey(), file.getValue()));
+    stored.recent().add(new Attachments.Files(root, Map.copyOf(pending)));
   }
 
   @Override

@@ -336,7 +336,7 @@ public final class TableEditor {
     byte[] content = TableMetadataParser.toJson(table).getBytes(UTF_8);
     String uri = names.metadata(table, content);
     pending.add(uri, content);
-    pending.store();
+    pending.store(uri);
     return uri;
   }
 }

@@ -1,0 +1,145 @@
+package dev.lanternfish.store.catalog;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.store.Patience;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Commits of this process that wait together. They go into one entry, and each is refused on its
+ * own. Any thread may add one, but only one thread at a time may propose them.
+ */
+final class Batch implements Proposer {
+  private static final int MOST_UPDATES = 64;
+  private static final int MOST_ADDITIONS = 512;
+
+  /** One caller's commit. */
+  static final class Member {
+    private final Function<CatalogSnapshot, Change> update;
+    private final @Nullable JsonNode addition;
+    private final CompletableFuture<Verdict> end = new CompletableFuture<>();
+
+    /** From the last proposal. It may rest on other changes in the same entry. */
+    private @Nullable RuntimeException refusal;
+
+    Member(Function<CatalogSnapshot, Change> update, @Nullable JsonNode addition) {
+      this.update = update;
+      this.addition = addition;
+    }
+
+    /** Blocks until its batch has ended. */
+    CatalogSnapshot outcome() {
+      Verdict verdict = end.join();
+      if (refusal != null) {
+        throw refusal;
+      }
+      return switch (verdict) {
+        case Stands(CatalogSnapshot catalog) -> catalog;
+        case Failed(RuntimeException error) -> throw error;
+        case Again _ -> throw new Catalog.OutracedException();
+      };
+    }
+  }
+
+  private final @Nullable String key;
+  private final Patience patience;
+  private final Supplier<CatalogSnapshot> cached;
+  private final BooleanSupplier hasLeader;
+  private final List<Member> members = new ArrayList<>();
+  private boolean sealed;
+  private volatile boolean ended;
+
+  Batch(
+      @Nullable String key,
+      Patience patience,
+      Supplier<CatalogSnapshot> cached,
+      BooleanSupplier hasLeader) {
+    this.key = key;
+    this.patience = patience;
+    this.cached = cached;
+    this.hasLeader = hasLeader;
+  }
+
+  /** False if it takes no more. */
+  synchronized boolean add(Member member) {
+    return !sealed
+        && members.size() < (key == null ? MOST_UPDATES : MOST_ADDITIONS)
+        && members.add(member);
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  @Override
+  public @Nullable String key() {
+    return key;
+  }
+
+  @Override
+  public Patience patience() {
+    return patience;
+  }
+
+  @Override
+  public synchronized boolean seal() {
+    sealed = true;
+    return true;
+  }
+
+  @Override
+  public Reply propose(CatalogSnapshot base, Change earlier) {
+    seal();
+    if (cached.get().version() > base.version()) {
+      return Decline.BASE_IS_OLD;
+    }
+    CatalogSnapshot current = base.counted().with(earlier);
+    Change all = Change.NONE;
+    List<JsonNode> additions = new ArrayList<>();
+    for (Member member : members) {
+      member.refusal = null;
+      try {
+        Change change = member.update.apply(current);
+        SizeLimits.check(current, change);
+        current = current.with(change);
+        all = all.and(change);
+        if (member.addition != null) {
+          additions.add(member.addition);
+        }
+      } catch (RuntimeException e) {
+        member.refusal = e;
+      }
+    }
+    return new Proposal(UUID.randomUUID(), all, additions);
+  }
+
+  @Override
+  public boolean hear(Verdict verdict) {
+    if (verdict instanceof Again && !patience.isSpent()) {
+      forgetRefusals();
+      return !hasLeader.getAsBoolean();
+    }
+    seal();
+    ended = true;
+    members.forEach(member -> member.end.complete(verdict));
+    return false;
+  }
+
+  private synchronized void forgetRefusals() {
+    members.forEach(member -> member.refusal = null);
+  }
+
+  /** For an error that leaves nobody to find out the outcome. */
+  void abandon(Throwable cause) {
+    if (!ended) {
+      hear(new Failed(EntryRace.unknownOutcome(SqlException.from(cause).getMessage(), cause)));
+    }
+  }
+}

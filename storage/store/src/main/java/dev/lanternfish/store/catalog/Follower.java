@@ -1,0 +1,256 @@
+package dev.lanternfish.store.catalog;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.store.Sleeper;
+import dev.lanternfish.store.catalog.Colleagues.Call;
+import dev.lanternfish.store.catalog.Colleagues.Colleague;
+import dev.lanternfish.store.catalog.Messages.News;
+import dev.lanternfish.store.catalog.Messages.Offer;
+import dev.lanternfish.store.catalog.Messages.Outcome;
+import dev.lanternfish.store.catalog.Messages.Response;
+import dev.lanternfish.store.catalog.Messages.Result;
+import dev.lanternfish.store.catalog.Messages.Summons;
+import dev.lanternfish.store.catalog.Proposer.Again;
+import dev.lanternfish.store.catalog.Proposer.Failed;
+import dev.lanternfish.store.catalog.Proposer.Proposal;
+import dev.lanternfish.store.catalog.Proposer.Stands;
+import dev.lanternfish.store.catalog.Proposer.Verdict;
+import io.micrometer.core.instrument.Metrics;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Commits and reads through the first senior colleague that has not lately failed to. Whatever a
+ * leader does not do in time, this process can do itself. Thread-safe.
+ */
+final class Follower {
+  private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
+  private static final Duration SILENCE = Duration.ofSeconds(1);
+
+  /** An offer may wait for two rounds, each of which may wait for a slow colleague. */
+  private static final int PATIENCES_FOR_AN_OFFER = 4;
+
+  private final Colleagues colleagues;
+  private final CatalogLog log;
+  private final LogReader reader;
+  private final EntryRace races;
+  private final Reports reports;
+  private final RoundTrips roundTrips;
+  private final Sleeper clock;
+  private final Watch watch;
+  private final Map<UUID, OpenOffer> offers = new ConcurrentHashMap<>();
+  private final Set<Colleague> suspects = ConcurrentHashMap.newKeySet();
+
+  Follower(
+      Colleagues colleagues,
+      CatalogLog log,
+      LogReader reader,
+      EntryRace races,
+      Reports reports,
+      RoundTrips roundTrips,
+      Sleeper clock) {
+    this.colleagues = colleagues;
+    this.log = log;
+    this.reader = reader;
+    this.races = races;
+    this.reports = reports;
+    this.roundTrips = roundTrips;
+    this.clock = clock;
+    watch = new Watch(clock);
+  }
+
+  /** Takes what is done on hearing that another process has written an entry. */
+  void listen(Runnable onEntry) {
+    colleagues.answer(
+        Messages.PROPOSE,
+        (_, summons) ->
+            offers.get(summons.offer()) instanceof OpenOffer offer
+                ? offer.answer(summons)
+                : declined());
+    colleagues.answer(
+        Messages.LEARN,
+        (_, news) -> {
+          onEntry.run();
+          return reports.learn(news, reader.cached()).isPresent();
+        });
+  }
+
+  /** Empty if this process is to use the store itself. */
+  Optional<Colleague> leader() {
+    return colleagues.seniors().stream().filter(each -> !suspects.contains(each)).findFirst();
+  }
+
+  /** A version with every commit acknowledged before the call, if a leader gives one in time. */
+  Optional<CatalogSnapshot> read() {
+    return leader().flatMap(leader -> ask(leader, Messages.READ, reader.cached(), 1));
+  }
+
+  /** The same for a version after one that was read. */
+  Optional<CatalogSnapshot> settleAfter(CatalogSnapshot read) {
+    return leader()
+        .flatMap(leader -> ask(leader, Messages.SETTLE, read, 2))
+        .filter(settled -> settled.version() > read.version());
+  }
+
+  private Optional<CatalogSnapshot> ask(
+      Colleague leader, Call<Long, News> call, CatalogSnapshot known, int patiences) {
+    Optional<News> news =
+        watch.await(
+            leader.call(call, known.version()), roundTrips.patience().multipliedBy(patiences));
+    if (news.isEmpty()) {
+      suspect(leader);
+      return Optional.empty();
+    }
+    roundTrips.add(news.get().roundTripNanos());
+    return reports.learn(news.get(), known);
+  }
+
+  /** What became of one offer. */
+  record Attempt(Verdict verdict, boolean wasServed) {}
+
+  /** Offers a batch once. When this returns, the batch has no open proposal. */
+  Attempt offer(Colleague leader, Batch batch) {
+    var open = new OpenOffer(batch);
+    UUID id = UUID.randomUUID();
+    offers.put(id, open);
+    Optional<Result> result;
+    try {
+      var reply =
+          leader.call(Messages.OFFER, new Offer(id, batch.key(), reader.cached().version()));
+      result =
+          watch.await(
+              leader, reply, SILENCE, roundTrips.patience().multipliedBy(PATIENCES_FOR_AN_OFFER));
+    } finally {
+      offers.remove(id);
+      open.close();
+    }
+    Outcome outcome = result.map(Result::outcome).orElse(Outcome.UNKNOWN);
+    if (outcome == Outcome.UNKNOWN) {
+      suspect(leader);
+    }
+    if (open.error instanceof Error error) {
+      return new Attempt(new Failed(SqlException.from(error)), true);
+    }
+    Verdict verdict =
+        switch (outcome) {
+          case AGAIN, SKIPPED, FAILED -> new Again();
+          case STANDS, UNKNOWN -> open.resolve(result.map(Result::news));
+        };
+    return new Attempt(verdict, outcome == Outcome.STANDS || outcome == Outcome.AGAIN);
+  }
+
+  /** Passes over a leader until it has answered a read in time, or is a senior no more. */
+  private void suspect(Colleague leader) {
+    if (suspects.add(leader)) {
+      LOG.info("Not committing or reading through {} until it answers in time", leader);
+      Metrics.counter("lanternfish.catalog.leaders.passed.over").increment();
+      Thread.ofVirtual()
+          .name("probe-leader")
+          .start(
+              () -> {
+                try {
+                  do {
+                    clock.sleep(roundTrips.patience());
+                  } while (colleagues.seniors().contains(leader) && !answersInTime(leader));
+                } finally {
+                  suspects.remove(leader);
+                }
+              });
+    }
+  }
+
+  private boolean answersInTime(Colleague leader) {
+    var reply = leader.call(Messages.READ, reader.cached().version());
+    return watch.await(reply, roundTrips.patience()).isPresent();
+  }
+
+  private Response declined() {
+    return new Response(reader.cached().version(), null, reports.pack(Change.NONE), List.of());
+  }
+
+  /** An offer gets at most one proposal, and none once it is closed. */
+  private final class OpenOffer {
+    private record Made(CatalogSnapshot base, Proposal proposal) {}
+
+    private final Batch batch;
+    private final ReentrantLock lock = new ReentrantLock();
+    private volatile boolean closed;
+    private @Nullable Made made;
+    private @Nullable Error error;
+
+    OpenOffer(Batch batch) {
+      this.batch = batch;
+    }
+
+    Response answer(Summons summons) {
+      lock.lock();
+      try {
+        if (closed
+            || !(reports.learn(summons.base(), reader.cached()).orElse(null)
+                instanceof CatalogSnapshot base)
+            || !(batch.propose(base, reports.unpack(summons.earlier()))
+                instanceof Proposal proposal)
+            || closed) {
+          return declined();
+        }
+        var response =
+            new Response(
+                base.version(),
+                proposal.id(),
+                reports.pack(proposal.change()),
+                proposal.additions());
+        made = new Made(base, proposal);
+        return response;
+      } catch (Error e) {
+        error = e;
+        return declined();
+      } finally {
+        closed = true;
+        lock.unlock();
+      }
+    }
+
+    /** Waits for the batch's functions, if they are running. */
+    void close() {
+      closed = true;
+      lock.lock();
+      lock.unlock();
+    }
+
+    /** Takes the version in which the leader says that the proposal stands, if it has said so. */
+    Verdict resolve(Optional<News> news) {
+      if (made == null) {
+        return new Again();
+      }
+      CatalogSnapshot base = made.base;
+      if (news.flatMap(told -> reports.learn(told, base)).orElse(null)
+          instanceof CatalogSnapshot confirmed) {
+        return new Stands(confirmed);
+      }
+      if (made.proposal.isEmpty()) {
+        return new Again();
+      }
+      // Only the confirmed entry of its number tells whether the proposal has landed.
+      List<Entry> since = log.recent().leadingTo(reader.cached(), base.version());
+      EntryRace.Won won;
+      try {
+        won =
+            since.isEmpty()
+                ? races.settle(base)
+                : new EntryRace.Won(since.getFirst(), log.apply(since.getFirst(), base));
+      } catch (SqlException e) {
+        return new Failed(e);
+      }
+      return won.entry().holds(made.proposal.id()) ? new Stands(won.catalog()) : new Again();
+    }
+  }
+}

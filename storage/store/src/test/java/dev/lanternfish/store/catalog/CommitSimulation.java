@@ -1,0 +1,241 @@
+package dev.lanternfish.store.catalog;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofMinutes;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.store.catalog.SimulatedCluster.Node;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
+
+/** The runs of {@link CommitSimulationTest}. Its arguments are a scenario and a range of seeds. */
+final class CommitSimulation {
+  private static final int COORDINATORS = 3;
+  private static final Duration TRIP = SimulatedStore.ROUND_TRIP;
+
+  private final SimulatedCluster cluster;
+  private final SimulatedWorld world;
+  private final CommitHistory history = new CommitHistory();
+  private final List<Node> running = new ArrayList<>();
+  private boolean faulty;
+
+  private CommitSimulation(long seed) {
+    cluster = new SimulatedCluster(seed);
+    world = cluster.world;
+  }
+
+  public static void main(String[] arguments) {
+    for (long seed = Long.parseLong(arguments[1]); seed < Long.parseLong(arguments[2]); seed++) {
+      var simulation = new CommitSimulation(seed);
+      try {
+        switch (arguments[0]) {
+          case "faults" -> simulation.faults();
+          case "idle" -> simulation.idle();
+          case "feed" -> simulation.feed();
+          case "cut" -> simulation.cut();
+          case "leader" -> simulation.lostLeader();
+          default -> throw new IllegalArgumentException(arguments[0]);
+        }
+      } catch (AssertionError e) {
+        throw new AssertionError("seed " + seed, e);
+      }
+    }
+  }
+
+  private void faults() {
+    faulty = true;
+    cluster.store.faultRate = world.anyOf(List.of(0.002, 0.02, 0.08));
+    cluster.lossRate = world.anyOf(List.of(0.0, 0.005, 0.05));
+    IntStream.rangeClosed(0, COORDINATORS).forEach(i -> startWithClients(i < COORDINATORS));
+    injectFaults();
+    world.runUntil(() -> history.acknowledged() > 1000, ofMinutes(3));
+
+    // Whichever coordinator is left goes on alone, though it still believes in the others.
+    faulty = false;
+    cluster.store.faultRate = 0;
+    world.runUntil(() -> cluster.members.stream().anyMatch(running::contains), ofMinutes(1));
+    Node survivor = world.anyOf(cluster.members.stream().filter(running::contains).toList());
+    running.stream().filter(node -> !node.equals(survivor)).forEach(node -> node.process.kill());
+    world.runUntil(() -> false, ofMinutes(3));
+    var _ = time(survivor, () -> history.commit(survivor, survivor.catalog(), 1, () -> false));
+    var _ = time(survivor, () -> history.checkEnd(survivor.catalog().snapshot()));
+    history.checkEnd(new Catalog(new CopyView(cluster.store.disk)).snapshot());
+    System.out.printf(
+        "%d acknowledged, %d in doubt, version %d%n",
+        history.acknowledged(), history.inDoubt, survivor.catalog().cached().version());
+  }
+
+  private void startWithClients(boolean joins) {
+    Duration pause = ofMillis(joins ? world.anyOf(List.of(20, 300, 2000)) : 3000);
+    running.add(
+        cluster.start(
+            joins,
+            node -> {
+              for (int i = 0; i < (joins ? 3 : 1); i++) {
+                node.process.start(() -> act(node, pause));
+              }
+            }));
+  }
+
+  private void act(Node node, Duration pause) {
+    Catalog catalog = node.catalog();
+    while (faulty) {
+      node.process.sleep(world.upTo(pause));
+      long cancelAt =
+          world.chance(0.2) ? world.now() + world.upTo(ofMillis(800)).toNanos() : Long.MAX_VALUE;
+      try {
+        if (world.chance(0.6)) {
+          int way = world.random.nextInt(CommitHistory.WAYS);
+          history.commit(node, catalog, way, () -> world.now() > cancelAt);
+        } else if (world.chance(0.2)) {
+          history.read(() -> catalog.commit(_ -> Change.NONE));
+        } else if (world.chance(0.97)) {
+          history.read(catalog::snapshot);
+        } else {
+          catalog.pruneBefore(Long.MAX_VALUE);
+        }
+      } catch (SqlException _) {
+        // The history has noted what the error means.
+      }
+    }
+  }
+
+  private void injectFaults() {
+    if (!faulty) {
+      return;
+    }
+    Node node = world.anyOf(running);
+    Duration length = world.upTo(ofSeconds(world.anyOf(List.of(1, 5, 5, 80))));
+    long end = world.now() + length.toNanos();
+    switch (world.random.nextInt(7)) {
+      case 0 -> replace(node);
+      case 1, 2 -> node.process.pause(length, world.chance(0.5));
+      case 3 -> node.cutUntil.put(world.anyOf(running), end);
+      case 4 -> node.client.cutUntil = end;
+      case 5 -> node.client.readOnlyUntil = world.now() + world.upTo(ofSeconds(2)).toNanos();
+      default -> {
+        node.ownView = new ArrayList<>(cluster.members);
+        Collections.shuffle(node.ownView, world.random);
+        world.schedule(length, () -> node.ownView = null);
+      }
+    }
+    world.schedule(world.upTo(ofSeconds(5)), this::injectFaults);
+  }
+
+  private void replace(Node dead) {
+    dead.process.kill();
+    running.remove(dead);
+    boolean wasMember = cluster.members.contains(dead);
+    world.schedule(world.upTo(ofSeconds(5)), () -> cluster.members.remove(dead));
+    startWithClients(wasMember || cluster.members.size() < COORDINATORS);
+    for (Node other : cluster.members) {
+      other.process.start(
+          () -> {
+            try {
+              history.lookAfterLoss(dead, other.catalog());
+            } catch (SqlException _) {
+              // That client has learned nothing.
+            }
+          });
+    }
+  }
+
+  private List<Node> startQuietly() {
+    for (int i = 0; i < COORDINATORS; i++) {
+      running.add(cluster.start(true, _ -> {}));
+    }
+    world.runUntil(() -> false, ofSeconds(1));
+    for (Node node : cluster.members) {
+      var _ = time(node, () -> history.commit(node, node.catalog(), 0, () -> false));
+    }
+    return cluster.members;
+  }
+
+  /** The round trips that a step takes, to the nearest. */
+  private long time(Node node, Runnable step) {
+    long start = world.now();
+    var end = new AtomicLong();
+    node.process.start(
+        () -> {
+          step.run();
+          end.set(world.now());
+        });
+    assertThat(world.runUntil(() -> end.get() > 0, ofMinutes(1))).as("it ends").isTrue();
+    return Math.round((double) (end.get() - start) / TRIP.toNanos());
+  }
+
+  private void idle() {
+    for (Node node : startQuietly()) {
+      Catalog catalog = node.catalog();
+      assertThat(time(node, () -> history.read(catalog::snapshot))).isEqualTo(1);
+      assertThat(time(node, () -> history.commit(node, catalog, 0, () -> false))).isEqualTo(3);
+      assertThat(time(node, () -> history.commit(node, catalog, 1, () -> false))).isEqualTo(4);
+    }
+  }
+
+  /** Starts clients that read, upload and add, and returns the longest that one of those takes. */
+  private AtomicLong feedThrough(List<Node> nodes) {
+    var longest = new AtomicLong();
+    for (Node node : nodes) {
+      for (int i = 0; i < 10; i++) {
+        node.process.start(
+            () -> {
+              node.process.sleep(world.upTo(ofSeconds(1)));
+              while (true) {
+                long start = world.now();
+                history.read(node.catalog()::snapshot);
+                node.process.sleep(TRIP);
+                history.commit(node, node.catalog(), 1, () -> false);
+                longest.accumulateAndGet(world.now() - start, Math::max);
+              }
+            });
+      }
+    }
+    return longest;
+  }
+
+  private void feed() {
+    List<Node> nodes = startQuietly();
+    AtomicLong longest = feedThrough(nodes);
+    world.runUntil(() -> false, TRIP.multipliedBy(500));
+    System.out.printf("%d commits, longest %d%n", history.acknowledged(), longest.get());
+    assertThat(history.acknowledged()).as("commits").isGreaterThan(30 * 500 / 10);
+    assertThat(Duration.ofNanos(longest.get())).isLessThan(TRIP.multipliedBy(22));
+  }
+
+  /** One coordinator reaches only the store, while the others keep their leader busy. */
+  private void cut() {
+    List<Node> nodes = startQuietly();
+    Node alone = nodes.getLast();
+    for (Node other : nodes) {
+      alone.cutUntil.put(other, Long.MAX_VALUE);
+      other.cutUntil.put(alone, Long.MAX_VALUE);
+    }
+    var _ = feedThrough(nodes.subList(0, COORDINATORS - 1));
+    world.runUntil(() -> false, ofSeconds(2));
+    for (int way = 0; way < CommitHistory.WAYS; way++) {
+      int chosen = way;
+      var _ = time(alone, () -> history.read(alone.catalog()::snapshot));
+      var _ = time(alone, () -> history.commit(alone, alone.catalog(), chosen, () -> false));
+    }
+  }
+
+  /** The leader falls silent under a feed, and stays a member. No commit may fail. */
+  private void lostLeader() {
+    List<Node> nodes = startQuietly();
+    AtomicLong longest = feedThrough(nodes);
+    world.runUntil(() -> false, ofSeconds(2).plus(world.upTo(ofSeconds(1))));
+    nodes.getFirst().process.kill();
+    int before = history.acknowledged();
+    world.runUntil(() -> false, ofSeconds(10));
+    System.out.printf("%d commits, longest %d%n", history.acknowledged() - before, longest.get());
+    assertThat(history.acknowledged() - before).as("commits since").isGreaterThan(200);
+    assertThat(Duration.ofNanos(longest.get())).isLessThan(ofSeconds(4));
+  }
+}

@@ -1,0 +1,66 @@
+package dev.lanternfish.store.catalog;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Coordinators commit and read through a leader, with the production code on a simulated clock,
+ * network and store. {@code -DfirstSeed} and {@code -Dseeds} choose other runs.
+ */
+class CommitSimulationTest {
+  @Test
+  void everyHistoryIsSerialThroughFaultsAndALoneSurvivorGoesOn() throws Exception {
+    simulate("faults", Integer.getInteger("seeds", 30));
+  }
+
+  @Test
+  void whenIdleAReadTakesOneRoundTripACommitThreeAndAnAdditionFour() throws Exception {
+    simulate("idle", 2);
+  }
+
+  @Test
+  void allCoordinatorsShareEachEntryOfAFeed() throws Exception {
+    simulate("feed", 2);
+  }
+
+  @Test
+  void aCoordinatorThatIsCutOffFromABusyLeaderStillCommits() throws Exception {
+    simulate("cut", 3);
+  }
+
+  @Test
+  void noCommitFailsOrWaitsLongWhenTheLeaderFallsSilent() throws Exception {
+    simulate("leader", 10);
+  }
+
+  private static void simulate(String scenario, int seeds)
+      throws IOException, InterruptedException {
+    int first = Integer.getInteger("firstSeed", 0);
+    Process run =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--add-opens=java.base/java.lang=ALL-UNNAMED",
+                // The threads of killed processes can then be collected.
+                "-Djdk.trackAllThreads=false",
+                "-Xmx1g",
+                "-XX:+UseSerialGC",
+                "-cp",
+                System.getProperty("java.class.path"),
+                CommitSimulation.class.getName(),
+                scenario,
+                String.valueOf(first),
+                String.valueOf(first + seeds))
+            .redirectErrorStream(true)
+            .start();
+    try {
+      String output = new String(run.getInputStream().readAllBytes(), UTF_8);
+      assertThat(run.waitFor()).as(output).isZero();
+    } finally {
+      run.destroyForcibly();
+    }
+  }
+}
