@@ -28,6 +28,7 @@ import dev.lanternfish.bench.sql.EverydayBench;
 import dev.lanternfish.bench.sql.SqlBench;
 import dev.lanternfish.bench.sql.VectorBench;
 import dev.lanternfish.bench.storage.AnswersBench;
+import dev.lanternfish.bench.storage.CommitsBench;
 import dev.lanternfish.bench.storage.FeedBench;
 import dev.lanternfish.bench.storage.StorageBench;
 import dev.lanternfish.cli.Main;
@@ -60,6 +61,7 @@ import picocli.CommandLine.Command;
       StorageBench.class,
       StoreRequestsBench.class,
       FeedBench.class,
+      CommitsBench.class,
       AnswersBench.class,
       AnalystsBench.class,
       SharesBench.class,

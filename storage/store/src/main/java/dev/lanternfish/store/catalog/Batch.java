@@ -1,8 +1,12 @@
 package dev.lanternfish.store.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.Patience;
+import dev.lanternfish.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -36,15 +40,21 @@ final class Batch implements Proposer {
 
     /** Blocks until its batch has ended. */
     CatalogSnapshot outcome() {
-      Verdict verdict = end.join();
-      if (refusal != null) {
-        throw refusal;
-      }
-      return switch (verdict) {
-        case Stands(CatalogSnapshot catalog) -> catalog;
-        case Failed(RuntimeException error) -> throw error;
+      return switch (end.join()) {
+        case Stands(CatalogSnapshot catalog) when refusal == null -> catalog;
+        case Stands _ -> throw requireNonNull(refusal);
+        case Failed(RuntimeException error) -> throw refusal == null ? error : withoutDoubt(error);
         case Again _ -> throw new Catalog.OutracedException();
       };
+    }
+
+    /**
+     * It is in no entry, but its refusal may rest on a catalog that is old, or never came to be.
+     */
+    private static RuntimeException withoutDoubt(RuntimeException error) {
+      return SqlException.from(error).state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN
+          ? StoreException.unclear("nothing was committed, since the store did not answer", error)
+          : error;
     }
   }
 

@@ -84,6 +84,7 @@ public final class Feeder {
   private final Set<Integer> acknowledged = ConcurrentHashMap.newKeySet();
   private final Target target;
   private final Duration period;
+  private volatile int lastAcknowledged = -1;
 
   /**
    * @param period how often each writer inserts, and has its rows read back. With zero it only
@@ -180,13 +181,26 @@ public final class Feeder {
               return attempt;
             });
     acknowledged.add(commit);
+    lastAcknowledged = commit;
     inserts.add(clock.elapsed().toNanos() / 1e9);
     if (period.isPositive()) {
-      int seen = reader.call(sql -> (int) sql.number(target.count(commit)));
-      checkState(seen == ROWS_PER_COMMIT, "a later read saw %s rows of insert %s", seen, commit);
+      readBack(reader, commit);
       visible.add(clock.elapsed().toNanos() / 1e9);
       Thread.sleep(period.minus(clock.elapsed()));
     }
+  }
+
+  /** Fails if the read is stale. */
+  void readLastInsert(RetryingSession reader) throws Exception {
+    int commit = lastAcknowledged;
+    if (commit >= 0) {
+      readBack(reader, commit);
+    }
+  }
+
+  private void readBack(RetryingSession reader, int commit) throws Exception {
+    int seen = reader.call(sql -> (int) sql.number(target.count(commit)));
+    checkState(seen == ROWS_PER_COMMIT, "a later read saw %s rows of insert %s", seen, commit);
   }
 
   private void insertElsewhere(RetryingSession writer) throws Exception {
