@@ -55,6 +55,11 @@ public interface Client {
   /** Whether the client's next message has arrived, and is a Sync. */
   boolean syncFollows();
 
+  /** Whether an Execute has arrived, with nothing before it but Bind and Describe. */
+  default boolean executeFollows() {
+    return false;
+  }
+
   /** Whether every statement that has begun to arrive is answered. */
   boolean isQuiet();
 }

@@ -114,10 +114,17 @@ final class Inbox implements AutoCloseable {
 
   /** Whether the next message has arrived, and is of this type. */
   boolean isNext(char type) {
-    settleUnless(() -> !messages.isEmpty());
-    synchronized (this) {
-      return messages.peek() instanceof Message next && next.type() == type;
-    }
+    return isNext(type, "");
+  }
+
+  /** The same for the next message that is of none of some other types. */
+  boolean isNext(char type, String passedOver) {
+    settleUnless(() -> nextOtherThan(passedOver).isPresent());
+    return nextOtherThan(passedOver).filter(next -> next.type() == type).isPresent();
+  }
+
+  private synchronized Optional<Message> nextOtherThan(String types) {
+    return messages.stream().filter(message -> types.indexOf(message.type()) < 0).findFirst();
   }
 
   /** The client needs nothing more for the messages that were taken. */

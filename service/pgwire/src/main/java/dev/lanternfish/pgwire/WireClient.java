@@ -145,6 +145,11 @@ final class WireClient implements Client {
   }
 
   @Override
+  public boolean executeFollows() {
+    return in.isNext('E', "BD");
+  }
+
+  @Override
   public boolean isQuiet() {
     return in.isQuiet();
   }

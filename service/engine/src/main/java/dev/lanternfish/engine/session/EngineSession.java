@@ -66,6 +66,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   private final Registry<Portal> portals;
   private final SessionMemory.Charge runningScript;
   private final Map<String, ScanSource> files = new HashMap<>();
+  private final PipelinedRead pipelined = new PipelinedRead();
   private ResolvedNameLog meanings = new ResolvedNameLog();
 
   EngineSession(
@@ -174,14 +175,14 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
       return;
     }
     ParsedStatement statement = script.getFirst();
-    attempt(
-        statement.statement(),
-        statement.text(),
+    Runnable describe =
         () ->
             keep(
                 name,
                 new Prepared(sql, statement, runner.describe(statement, declaredTypes)),
-                statement.statement()));
+                statement.statement());
+    pipelined.parse(
+        client.executeFollows(), () -> attempt(statement.statement(), statement.text(), describe));
   }
 
   private void keep(String name, Prepared prepared, @Nullable Statement statement) {
@@ -225,10 +226,8 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
         () ->
             (portal.shape().isEmpty() || portal.statement() instanceof DataStatement.Changing)
                 && client.syncFollows();
-    attempt(
-        portal.statement(),
-        portal.text(),
-        () -> runner.run(portal, maxRows == 0 ? Long.MAX_VALUE : maxRows, isLast));
+    Runnable run = () -> runner.run(portal, maxRows == 0 ? Long.MAX_VALUE : maxRows, isLast);
+    pipelined.execute(() -> attempt(portal.statement(), portal.text(), run));
     portal.forgetIfEnded();
     portals.shrink(name, portal.bytes());
   }
@@ -245,6 +244,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public void sync() {
+    pipelined.forget();
     idleness.end();
     runner.commitIfImplicit();
   }
@@ -277,6 +277,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public void fail() {
+    pipelined.forget();
     transaction.fail();
   }
 
@@ -427,7 +428,11 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
 
   @Override
   public CatalogSnapshot newestCatalog() {
+    if (pipelined.take()) {
+      return services.catalog().cached();
+    }
     CatalogSnapshot newest = unlessCancelled(services.lostCommits()::settledSnapshot);
+    pipelined.noteRead();
     // All the statements that shared this read wake together.
     turns.awaitTurn();
     return newest;

@@ -74,7 +74,16 @@ final class EntryRace {
                     && reader.cached().version() < number
                     && settleWith(number, empty));
     CatalogSnapshot newest = reader.catchUp();
-    if (won && newest.version() > current.version()) {
+    // The number is taken, but the store may deny an entry that no head names yet.
+    for (Patience patience = new Patience(sleeper);
+        newest.version() < number;
+        newest = reader.catchUp()) {
+      if (patience.isSpent()) {
+        throw unreadable(number);
+      }
+      pause(patience);
+    }
+    if (won) {
       checkpointIfDue(log.apply(empty, current));
     }
     return newest;
@@ -183,6 +192,7 @@ final class EntryRace {
         return result;
       }
     } catch (SqlException e) {
+      settleBeforeReading(base.version() + 1);
       throw unknownOutcome(e.getMessage(), e);
     }
     throw unknownOutcome("its coordinator was paused for longer than the log is kept", null);
