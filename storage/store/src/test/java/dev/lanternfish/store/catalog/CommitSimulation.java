@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.catalog.SimulatedCluster.Node;
@@ -38,6 +39,9 @@ final class CommitSimulation {
           case "faults" -> simulation.faults();
           case "idle" -> simulation.idle();
           case "feed" -> simulation.feed();
+          case "pruned" -> simulation.prunedNumber();
+          case "late-head" -> simulation.lateHead();
+          case "late-member" -> simulation.lateMember();
           case "cut" -> simulation.cut();
           case "leader" -> simulation.lostLeader();
           default -> throw new IllegalArgumentException(arguments[0]);
@@ -207,6 +211,57 @@ final class CommitSimulation {
     System.out.printf("%d commits, longest %d%n", history.acknowledged(), longest.get());
     assertThat(history.acknowledged()).as("commits").isGreaterThan(30 * 500 / 10);
     assertThat(Duration.ofNanos(longest.get())).isLessThan(TRIP.multipliedBy(22));
+  }
+
+  /** A tool commits, and prunes the log past all that the coordinators know. */
+  private void leaveBehind() {
+    var tool = new Catalog(cluster.store.disk);
+    for (int i = 0; i < 3 * Catalog.CHECKPOINT_INTERVAL; i++) {
+      history.commit(tool, tool, 0, () -> false);
+    }
+    tool.pruneBefore(Long.MAX_VALUE);
+  }
+
+  /** An entry wins a pruned number, and the store accepts both swaps, having lost the heads. */
+  private void prunedNumber() {
+    Node leader = startQuietly().getFirst();
+    leader.client.entryDelay = TRIP.multipliedBy(10);
+    world.schedule(
+        TRIP.multipliedBy(5),
+        () -> {
+          leaveBehind();
+          Heads.KEYS.forEach(cluster.store.disk::delete);
+        });
+    Runnable commit = () -> leader.catalog().commit(_ -> Change.NONE.put("late", true));
+    var _ =
+        time(
+            leader,
+            () -> {
+              // With the twin at its own version and no other copy, only an error is right.
+              assertThatThrownBy(commit::run).hasMessageContaining("may or may not");
+            });
+  }
+
+  /** A late write fills the lost main copy with the version that the leader has. */
+  private void lateHead() {
+    Node leader = startQuietly().getFirst();
+    String old = cluster.store.disk.cell(Heads.MAIN).orElseThrow().value();
+    leaveBehind();
+    cluster.store.set(Heads.MAIN, old);
+    var _ = time(leader, () -> history.read(leader.catalog()::snapshot));
+  }
+
+  /** A commit of nothing joins an offer after the leader has read the store for that offer. */
+  private void lateMember() {
+    List<Node> nodes = startQuietly();
+    Node origin = nodes.getLast();
+    Runnable nothing = () -> history.read(() -> origin.catalog().commit(_ -> Change.NONE));
+    world.runUntil(() -> false, ofSeconds(5));
+    origin.process.start(nothing);
+    world.runUntil(() -> false, TRIP.multipliedBy(3).dividedBy(4));
+    var tool = new Catalog(cluster.store.disk);
+    history.commit(tool, tool, 0, () -> false);
+    var _ = time(origin, nothing);
   }
 
   /** One coordinator reaches only the store, while the others keep their leader busy. */

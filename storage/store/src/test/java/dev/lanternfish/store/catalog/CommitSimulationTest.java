@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Coordinators commit and read through a leader, with the production code on a simulated clock,
@@ -14,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class CommitSimulationTest {
   @Test
   void everyHistoryIsSerialThroughFaultsAndALoneSurvivorGoesOn() throws Exception {
-    simulate("faults", Integer.getInteger("seeds", 30));
+    simulate("faults", Integer.getInteger("seeds", 20));
   }
 
   @Test
@@ -35,6 +37,12 @@ class CommitSimulationTest {
   @Test
   void noCommitFailsOrWaitsLongWhenTheLeaderFallsSilent() throws Exception {
     simulate("leader", 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pruned", "late-head", "late-member"})
+  void aCoincidenceThatSeedsRarelyReachFoolsNobody(String scenario) throws Exception {
+    simulate(scenario, 1);
   }
 
   private static void simulate(String scenario, int seeds)

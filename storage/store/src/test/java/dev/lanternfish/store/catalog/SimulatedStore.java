@@ -50,7 +50,7 @@ final class SimulatedStore {
     return holds;
   }
 
-  private void set(String key, @Nullable String value) {
+  void set(String key, @Nullable String value) {
     writesOfCell.merge(key, 1, Integer::sum);
     disk.delete(key);
     if (value != null) {
@@ -83,6 +83,9 @@ final class SimulatedStore {
     private final SimulatedWorld.Process process;
     long cutUntil;
     long readOnlyUntil;
+
+    /** How long its next entry is on its way. */
+    Duration entryDelay = Duration.ZERO;
 
     Client(SimulatedWorld.Process process) {
       this.process = process;
@@ -135,6 +138,10 @@ final class SimulatedStore {
 
     @Override
     public boolean putIfAbsent(String key, byte[] content) {
+      if (entryDelay.isPositive()) {
+        process.sleep(entryDelay);
+        entryDelay = Duration.ZERO;
+      }
       return write(
           () -> createIfAbsent(key, content),
           () -> {
