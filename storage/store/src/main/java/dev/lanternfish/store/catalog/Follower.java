@@ -10,6 +10,7 @@ import dev.lanternfish.store.catalog.Messages.Outcome;
 import dev.lanternfish.store.catalog.Messages.Response;
 import dev.lanternfish.store.catalog.Messages.Result;
 import dev.lanternfish.store.catalog.Messages.Summons;
+import dev.lanternfish.store.catalog.Messages.Writes;
 import dev.lanternfish.store.catalog.Proposer.Again;
 import dev.lanternfish.store.catalog.Proposer.Failed;
 import dev.lanternfish.store.catalog.Proposer.Proposal;
@@ -22,8 +23,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,7 +37,7 @@ final class Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
   private static final Duration SILENCE = Duration.ofSeconds(1);
 
-  /** An offer may wait for two rounds, each of which may wait for a slow colleague. */
+  /** A round may wait for a slow colleague, and for the store. */
   private static final int PATIENCES_FOR_AN_OFFER = 4;
 
   private final Colleagues colleagues;
@@ -74,7 +75,7 @@ final class Follower {
         Messages.PROPOSE,
         (_, summons) ->
             offers.get(summons.offer()) instanceof OpenOffer offer
-                ? offer.answer(summons)
+                ? offer.handOver(summons)
                 : declined());
     colleagues.answer(
         Messages.LEARN,
@@ -124,21 +125,17 @@ final class Follower {
     offers.put(id, open);
     Optional<Result> result;
     try {
-      var reply =
-          leader.call(Messages.OFFER, new Offer(id, batch.key(), reader.cached().version()));
       result =
-          watch.await(
-              leader, reply, SILENCE, roundTrips.patience().multipliedBy(PATIENCES_FOR_AN_OFFER));
+          open.await(
+              leader,
+              leader.call(Messages.OFFER, new Offer(id, batch.key(), reader.cached().version())));
     } finally {
       offers.remove(id);
-      open.close();
+      open.response.complete(declined());
     }
     Outcome outcome = result.map(Result::outcome).orElse(Outcome.UNKNOWN);
     if (outcome == Outcome.UNKNOWN) {
       suspect(leader);
-    }
-    if (open.error instanceof Error error) {
-      return new Attempt(new Failed(SqlException.from(error)), true);
     }
     Verdict verdict =
         switch (outcome) {
@@ -177,53 +174,49 @@ final class Follower {
     return new Response(reader.cached().version(), null, reports.pack(Change.NONE), List.of());
   }
 
-  /** An offer gets at most one proposal, and none once it is closed. */
+  /** An offer gets at most one proposal. The thread that made the offer makes that too. */
   private final class OpenOffer {
     private record Made(CatalogSnapshot base, Proposal proposal) {}
 
     private final Batch batch;
-    private final ReentrantLock lock = new ReentrantLock();
-    private volatile boolean closed;
+    private final CompletableFuture<Summons> summons = new CompletableFuture<>();
+    private final CompletableFuture<Response> response = new CompletableFuture<>();
     private @Nullable Made made;
-    private @Nullable Error error;
 
     OpenOffer(Batch batch) {
       this.batch = batch;
     }
 
-    Response answer(Summons summons) {
-      lock.lock();
-      try {
-        if (closed
-            || !(reports.learn(summons.base(), reader.cached()).orElse(null)
-                instanceof CatalogSnapshot base)
-            || !(batch.propose(base, reports.unpack(summons.earlier()))
-                instanceof Proposal proposal)
-            || closed) {
-          return declined();
-        }
-        var response =
-            new Response(
-                base.version(),
-                proposal.id(),
-                reports.pack(proposal.change()),
-                proposal.additions());
-        made = new Made(base, proposal);
-        return response;
-      } catch (Error e) {
-        error = e;
-        return declined();
-      } finally {
-        closed = true;
-        lock.unlock();
-      }
+    Response handOver(Summons arrived) {
+      return summons.complete(arrived) ? response.join() : declined();
     }
 
-    /** Waits for the batch's functions, if they are running. */
-    void close() {
-      closed = true;
-      lock.lock();
-      lock.unlock();
+    /** Empty if the leader gives no result in time. */
+    Optional<Result> await(Colleague leader, CompletableFuture<Result> result) {
+      Duration limit = roundTrips.patience().multipliedBy(PATIENCES_FOR_AN_OFFER);
+      var _ = watch.await(leader, CompletableFuture.anyOf(result, summons), SILENCE, limit);
+      if (result.isDone() || !summons.isDone()) {
+        return watch.await(result, Duration.ZERO);
+      }
+      response.complete(answer(summons.join()));
+      return watch.await(leader, result, SILENCE, limit);
+    }
+
+    private Response answer(Summons asked) {
+      try {
+        if (reports.learn(asked.base(), reader.cached()).orElse(null)
+                instanceof CatalogSnapshot base
+            && batch.propose(base, reports.unpack(asked.earlier())) instanceof Proposal proposal) {
+          Writes change = reports.pack(proposal.change());
+          var answer = new Response(base.version(), proposal.id(), change, proposal.additions());
+          made = new Made(base, proposal);
+          return answer;
+        }
+      } catch (Error e) {
+        // Nothing has been sent, so the commits have plainly failed.
+        batch.hear(new Failed(SqlException.from(e)));
+      }
+      return declined();
     }
 
     /** Takes the version in which the leader says that the proposal stands, if it has said so. */

@@ -42,6 +42,7 @@ final class CommitSimulation {
           case "pruned" -> simulation.prunedNumber();
           case "late-head" -> simulation.lateHead();
           case "late-member" -> simulation.lateMember();
+          case "late-reader" -> simulation.lateReader();
           case "cut" -> simulation.cut();
           case "leader" -> simulation.lostLeader();
           default -> throw new IllegalArgumentException(arguments[0]);
@@ -180,6 +181,7 @@ final class CommitSimulation {
       assertThat(time(node, () -> history.read(catalog::snapshot))).isEqualTo(1);
       assertThat(time(node, () -> history.commit(node, catalog, 0, () -> false))).isEqualTo(3);
       assertThat(time(node, () -> history.commit(node, catalog, 1, () -> false))).isEqualTo(4);
+      assertThat(Heads.read(cluster.store.disk).orElseThrow().name(catalog.cached())).isTrue();
     }
   }
 
@@ -222,24 +224,26 @@ final class CommitSimulation {
     tool.pruneBefore(Long.MAX_VALUE);
   }
 
-  /** An entry wins a pruned number, and the store accepts both swaps, having lost the heads. */
+  /** An entry wins a pruned number, and each copy of the head is lost just before its swap. */
   private void prunedNumber() {
     Node leader = startQuietly().getFirst();
+    SimulatedStore store = cluster.store;
     leader.client.entryDelay = TRIP.multipliedBy(10);
     world.schedule(
         TRIP.multipliedBy(5),
         () -> {
           leaveBehind();
-          Heads.KEYS.forEach(cluster.store.disk::delete);
+          store.set(Heads.TWIN, null);
+        });
+    world.schedule(
+        TRIP.multipliedBy(12),
+        () -> {
+          store.set(Heads.TWIN, store.disk.cell(Heads.MAIN).orElseThrow().value());
+          store.set(Heads.MAIN, null);
         });
     Runnable commit = () -> leader.catalog().commit(_ -> Change.NONE.put("late", true));
     var _ =
-        time(
-            leader,
-            () -> {
-              // With the twin at its own version and no other copy, only an error is right.
-              assertThatThrownBy(commit::run).hasMessageContaining("may or may not");
-            });
+        time(leader, () -> assertThatThrownBy(commit::run).hasMessageContaining("may or may not"));
   }
 
   /** A late write fills the lost main copy with the version that the leader has. */
@@ -262,6 +266,16 @@ final class CommitSimulation {
     var tool = new Catalog(cluster.store.disk);
     history.commit(tool, tool, 0, () -> false);
     var _ = time(origin, nothing);
+  }
+
+  /** A read arrives while the replies to the GETs beside an entry are on their way back. */
+  private void lateReader() {
+    Node leader = startQuietly().getFirst();
+    leader.process.start(() -> history.commit(leader, leader.catalog(), 0, () -> false));
+    world.runUntil(() -> false, TRIP.multipliedBy(3).dividedBy(4));
+    var tool = new Catalog(cluster.store.disk);
+    history.commit(tool, tool, 0, () -> false);
+    var _ = time(leader, () -> history.read(leader.catalog()::snapshot));
   }
 
   /** One coordinator reaches only the store, while the others keep their leader busy. */
