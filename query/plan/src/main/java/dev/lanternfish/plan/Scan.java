@@ -44,6 +44,12 @@ public record Scan(ScanSource source, List<Integer> columns, @Nullable Expr filt
    */
   public static final int MARKED = -7;
 
+  /**
+   * The hidden column in which a materialized view notes the texts that a row's answers are about,
+   * as one digest after another. See journal/changing-a-view.md.
+   */
+  public static final int TEXT_DIGESTS = -8;
+
   @Override
   public List<SqlType> types() {
     return columns.stream()
@@ -52,6 +58,7 @@ public record Scan(ScanSource source, List<Integer> columns, @Nullable Expr filt
                 switch (column) {
                   case FILE_PATH, FIRST_FILE, TRACE_FILE -> SqlType.TEXT;
                   case ROW_POSITION, FIRST_POSITION, TRACE_NUMBER -> SqlType.BIGINT;
+                  case TEXT_DIGESTS -> SqlType.BYTEA;
                   case MARKED -> SqlType.BOOLEAN;
                   default -> source.columns().get(column).type();
                 })

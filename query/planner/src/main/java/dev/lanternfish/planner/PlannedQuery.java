@@ -138,6 +138,15 @@ public final class PlannedQuery {
     return withReport(report.andThen(whole -> whole.forShare(Math.min(1, share))));
   }
 
+  /**
+   * @param missing by a site's id, how many of its calls have no stored answer
+   */
+  public PlannedQuery withUnstoredCalls(Map<Integer, Double> missing) {
+    return missing.isEmpty()
+        ? this
+        : withReport(_ -> report.apply(_ -> OptionalDouble.empty()).withUnstored(missing));
+  }
+
   /** As {@link #pricedForShare}, for so many groups of its last aggregate. */
   public PlannedQuery pricedForGroups(long groups) {
     Rel aggregate =

@@ -75,6 +75,11 @@ public record Dependency(
     return nameAt(position).anyMatch(column -> !unused.contains(column));
   }
 
+  /** For a relation whose columns are never renamed. */
+  public boolean uses(String column) {
+    return columns.contains(column) && !unused.contains(column);
+  }
+
   public Dependency usingOnly(Set<String> used) {
     List<String> others = columns.stream().filter(column -> !used.contains(column)).toList();
     return new Dependency(

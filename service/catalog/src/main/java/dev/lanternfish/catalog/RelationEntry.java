@@ -88,6 +88,9 @@ public record RelationEntry(
    * @param asker whose name is in the keys of its answers: that of its first refresh with data
    * @param reuse that of its last refresh, if that is known
    * @param earlierKeys null unless it may have random answers that an earlier release stored
+   * @param questions those of its last refresh with data. Null if an earlier release made that
+   * @param paid about how many answers its generation has. Null if an earlier release began that
+   * @param replacement null unless its query was replaced after that refresh
    */
   public record Materialized(
       View query,
@@ -96,21 +99,90 @@ public record RelationEntry(
       boolean unfilled,
       @Nullable String asker,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable AnswerReuse reuse,
-      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EarlierKeys earlierKeys) {
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable EarlierKeys earlierKeys,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<ViewQuestion> questions,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Long paid,
+      @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Replacement replacement) {
+    public static Materialized ofNew(View query, long answers, @Nullable EarlierKeys keys) {
+      return new Materialized(query, answers, null, true, null, null, keys, List.of(), 0L, null);
+    }
+
+    /**
+     * @param bought how many answers the refresh has added
+     */
     public Materialized refreshed(
-        String key, boolean withData, String by, AnswerReuse found, @Nullable EarlierKeys left) {
-      return new Materialized(query, answers, key, !withData, withData ? by : asker, found, left);
+        String key,
+        String by,
+        AnswerReuse found,
+        @Nullable EarlierKeys left,
+        List<ViewQuestion> asked,
+        long bought) {
+      Long all = paid == null ? null : paid + bought;
+      return new Materialized(query, answers, key, false, by, found, left, asked, all, null);
+    }
+
+    /** After a statement that says WITH NO DATA. */
+    public Materialized unfilled(String key, AnswerReuse found, @Nullable EarlierKeys left) {
+      return new Materialized(
+          query, answers, key, true, asker, found, left, questions, paid, replacement);
     }
 
     /** The same view, with none of its answers. */
     public Materialized withGeneration(long fresh) {
-      return new Materialized(query, fresh, pieces, unfilled, null, reuse, null);
+      return new Materialized(
+          query, fresh, pieces, unfilled, null, reuse, null, questions, 0L, replacement);
     }
 
     Materialized withQuery(View changed) {
-      return new Materialized(changed, answers, pieces, unfilled, asker, reuse, earlierKeys);
+      return with(changed, replacement);
+    }
+
+    /** With a query that need not give the rows or columns that it has. */
+    public Materialized replacedBy(View other) {
+      return with(
+          other,
+          new Replacement(
+              other.columns().stream()
+                  .filter(
+                      each -> !query.columns().contains(each) || newColumns().contains(each.name()))
+                  .map(Column::name)
+                  .toList()));
+    }
+
+    private Materialized with(View other, @Nullable Replacement since) {
+      return new Materialized(
+          other, answers, pieces, unfilled, asker, reuse, earlierKeys, questions, paid, since);
+    }
+
+    /** Those that its rows do not have yet. */
+    public List<String> newColumns() {
+      return replacement == null ? List.of() : replacement.newColumns();
+    }
+
+    public List<ViewQuestion> lastQuestions() {
+      return questions == null ? List.of() : questions;
+    }
+
+    public List<TableName> keptTables() {
+      return ViewQuestion.tablesOf(lastQuestions());
+    }
+
+    /** Whether KEEP ANSWERS has kept answers of a model, or may be about to. */
+    public boolean keepsAnswersOf(String model) {
+      return lastQuestions().stream()
+          .anyMatch(
+              each ->
+                  (each.kept() instanceof ViewQuestion.Kept kept && kept.models().contains(model))
+                      || (replacement != null
+                          && each.asked() instanceof ViewQuestion.Asked asked
+                          && asked.model().equals(model)));
     }
   }
+
+  /**
+   * @param newColumns those whose name or type the view's rows do not have
+   */
+  public record Replacement(List<String> newColumns) {}
 
   /**
    * How an earlier release keyed a view's random answers.

@@ -167,6 +167,11 @@ public final class SqlTransaction implements AutoCloseable {
         .orElseThrow(() -> Keyspace.RELATIONS.missing(relation.name()));
   }
 
+  /** One that belongs to a relation, and has no name of its own in SQL. */
+  public Table table(TableName name) {
+    return staged.table(name).orElseThrow(() -> Keyspace.RELATIONS.missing(name.name()));
+  }
+
   public Table tableAsOf(RelationEntry relation, Instant time) {
     TableName name = relation.tableName();
     return (shownTables.containsKey(name) ? earliest().staged : staged).tableAsOf(name, time);

@@ -110,6 +110,14 @@ public final class Table {
         : Map.of();
   }
 
+  /** Whether CREATE TABLE with these options would make a table like this one. */
+  public boolean hasOptions(Map<String, String> given) {
+    String written = given.getOrDefault(TableEditor.PARTITIONING, "").strip();
+    return Set.of(TableEditor.PARTITIONING).containsAll(given.keySet())
+        && PartitioningOption.format(PartitioningOption.parse(written, schema()))
+            .equals(PartitioningOption.format(metadata.spec()));
+  }
+
   public ScanSource.Table source() {
     return schema().source(name().name(), entry.metadataLocation());
   }

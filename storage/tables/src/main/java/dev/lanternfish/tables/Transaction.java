@@ -363,6 +363,16 @@ public final class Transaction implements AutoCloseable {
     setColumn(name, position, changed, fitsAnyRow);
   }
 
+  /** Existing rows read NULL in each column that has a new name or a new type. */
+  public void setColumns(TableName name, List<TableColumn> columns) {
+    Table table = existing(name);
+    table.columns().stream()
+        .filter(column -> !columns.contains(column))
+        .forEach(column -> dropIndexOn(table, column.name()));
+    edit(name, Reliance.ROWS, Set.of(), metadata -> editor.setColumns(metadata, columns));
+    listColumns(existing(name));
+  }
+
   /** Changes nothing, but conflicts with a transaction that changes the table's columns first. */
   public void relyOnColumns(TableName name) {
     staged.record(name, changeOf(name).then(entry(name), Reliance.SHAPE, Set.of()));

@@ -51,15 +51,17 @@ public final class Functions {
           "sample_path",
           "sample_rate",
           "sample_stream",
-          "session_value",
-          "without_time_word",
           "sample_takes",
+          "session_value",
           "share_interval",
           "sort_ties",
+          "text_digest_at",
+          "text_digests",
           "text_hash",
           "via_index",
           "with_attachments",
-          "within_bounds");
+          "within_bounds",
+          "without_time_word");
 
   private Functions() {}
 

@@ -28,6 +28,8 @@ import java.util.UUID;
 
 /** Functions about the statement itself, and those that only the binder calls. */
 final class SystemFunctions {
+  private static final int DIGEST_BYTES = 16;
+
   private SystemFunctions() {}
 
   static void declare(Library library) {
@@ -52,6 +54,8 @@ final class SystemFunctions {
     library.addKernel("sample_draw(bigint, bigint) float8", SystemFunctions::draws);
     library.add("text_hash(text) bigint", row -> XxHash64.hash(row.utf8(0)));
     library.add("row_digest(any?...) bytea", SystemFunctions::digest).seesNulls();
+    library.add("text_digests(bigint, text?...) bytea", SystemFunctions::textDigests).seesNulls();
+    library.add("text_digest_at(bytea, bigint) bytea", row -> Slices.wrappedBuffer(row.bytes(0), row.integer(1) * DIGEST_BYTES, DIGEST_BYTES));
     library.add("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString()).volatileResult();
 
     library.add("pg_size_pretty(bigint) text", row -> prettySize(row.whole(0)));
@@ -117,6 +121,22 @@ final class SystemFunctions {
       }
     }
     return Slices.wrappedBuffer(hash.hash().asBytes());
+  }
+
+  /** Half a SHA-256 for each text. The salt keeps a reader of them from confirming a guess. */
+  private static Slice textDigests(Row row) {
+    byte[] digests = new byte[(row.count() - 1) * DIGEST_BYTES];
+    for (int i = 1; i < row.count(); i++) {
+      if (row.nullable(i) != null) {
+        Hashing.sha256()
+            .newHasher()
+            .putLong(row.whole(0))
+            .putBytes(row.utf8(i).toByteBuffer())
+            .hash()
+            .writeBytesTo(digests, (i - 1) * DIGEST_BYTES, DIGEST_BYTES);
+      }
+    }
+    return Slices.wrappedBuffer(digests);
   }
 
   private static Vector draws(Kernel.Batch batch) {

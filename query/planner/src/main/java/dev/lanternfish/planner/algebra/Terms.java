@@ -45,6 +45,7 @@ public final class Terms {
           "enum_key",
           "enum_of_key",
           "row_digest",
+          "text_digests",
           "text_hash",
           "trim_scale",
           "sample_stream",

@@ -103,6 +103,13 @@ public record SiteEstimate(
     return new SiteEstimate(site, calls, requests, inputTokens, cachedTokens, outputTokens, share);
   }
 
+  /** It has at least as many calls as were counted. */
+  SiteEstimate withUnstored(double counted) {
+    double all = Math.max(calls, counted);
+    return part(site, calls > 0 ? all / calls : 1)
+        .withStored(OptionalDouble.of(all > 0 ? 1 - counted / all : 1));
+  }
+
   /** For a share of the inputs, which has as many of those without a stored answer as fit. */
   SiteEstimate forShare(double share) {
     return part(site, share)

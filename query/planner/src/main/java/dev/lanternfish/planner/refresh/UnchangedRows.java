@@ -23,9 +23,10 @@ import java.util.stream.Stream;
 public final class UnchangedRows {
   /** Rows with the digest of their columns, and their number among those that have it. */
   private record Numbered(Rel rows, Term digest, Term number) {
-    static Numbered of(ViewRows stored, Rel rows) {
+    static Numbered of(ViewRows stored, Rel rows, List<Integer> compared) {
+ List<Term> values = compared.stream().map(stored::column).toList();
       Assignment digest =
-          Assignment.of("digest", new Term.Call("row_digest", stored.shown(), SqlType.BYTEA));
+          Assignment.of("digest", new Term.Call("row_digest", values, SqlType.BYTEA));
       var number = new Variable("number", SqlType.BIGINT);
       Rel numbered =
           new Rel.Window(
@@ -46,12 +47,13 @@ public final class UnchangedRows {
    *
    * @param removed picks the rows that go from those of {@code before}
    * @param fresh a version of the view that has only the new rows
+   * @param compared the positions of the columns that both kinds of rows have
    */
-  public static Query pairs(ScanSource before, Function<ViewRows, Rel> removed, ScanSource fresh) {
+  public static Query pairs(ScanSource before, Function<ViewRows, Rel> removed, ScanSource fresh, List<Integer> compared) {
     var stored = new ViewRows(before);
     var added = new ViewRows(fresh);
-    Numbered old = Numbered.of(stored, removed.apply(stored));
-    Numbered made = Numbered.of(added, added.all());
+    Numbered old = Numbered.of(stored, removed.apply(stored), compared);
+    Numbered made = Numbered.of(added, added.all(), compared);
     Rel pairs =
         new Rel.Join(
             JoinKind.INNER,
@@ -94,7 +96,7 @@ public final class UnchangedRows {
         ImmutableList.<Term>builder()
             .addAll(added.shown())
             .addAll(paired.variables().subList(2, 4))
-            .add(added.column(Scan.TRACE_FILE), added.column(Scan.TRACE_NUMBER))
+            .add(added.column(Scan.TRACE_FILE), added.column(Scan.TRACE_NUMBER), added.column(Scan.TEXT_DIGESTS))
             .build());
   }
 

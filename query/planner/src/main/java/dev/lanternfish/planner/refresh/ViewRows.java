@@ -22,6 +22,7 @@ public final class ViewRows {
           Scan.FIRST_POSITION,
           Scan.TRACE_FILE,
           Scan.TRACE_NUMBER,
+          Scan.TEXT_DIGESTS,
           Scan.FILE_PATH,
           Scan.ROW_POSITION);
 

@@ -8,7 +8,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** CREATE and REFRESH MATERIALIZED VIEW. */
-record MaterializedViewParser(Tokens tokens, Supplier<DataStatement.Query> query) {
+record MaterializedViewParser(Tokens tokens, ExpressionParser expressions, Supplier<DataStatement.Query> query) {
   Optional<DataStatement> statement() {
     Token first = tokens.peek();
     if (tokens.accept("refresh")) {
@@ -16,14 +16,21 @@ record MaterializedViewParser(Tokens tokens, Supplier<DataStatement.Query> query
       tokens.expect("view");
       // No refresh blocks a reader.
       tokens.accept("concurrently");
+      Token start = tokens.peek();
       QualifiedName name = tokens.qualifiedName();
-      boolean withData = withData();
-      return Optional.of(new DataStatement.Refresh(tokens.textFrom(first), name, withData));
+      String written = tokens.textFrom(start);
+      boolean keepsAnswers = tokens.accept("keep", "answers");
+      DataStatement.Query picked =
+          keepsAnswers && tokens.accept("except", "where") ? rowsOf(written) : null;
+      boolean withData = keepsAnswers || withData();
+      return Optional.of(
+          new DataStatement.Refresh(tokens.textFrom(first), name, withData, keepsAnswers, picked));
     }
-    if (!tokens.accept("create", "materialized", "view")) {
+    boolean orReplace = tokens.accept("create", "or", "replace", "materialized", "view");
+    if (!orReplace && !tokens.accept("create", "materialized", "view")) {
       return Optional.empty();
     }
-    boolean ifNotExists = tokens.accept("if", "not", "exists");
+    boolean ifNotExists = !orReplace && tokens.accept("if", "not", "exists");
     QualifiedName name = tokens.qualifiedName();
     List<String> columnNames = tokens.optionalNames();
     Map<String, String> options = OptionParser.optionalWith(tokens);
@@ -32,7 +39,15 @@ record MaterializedViewParser(Tokens tokens, Supplier<DataStatement.Query> query
     boolean withData = withData();
     return Optional.of(
         new DataStatement.CreateMaterializedView(
-            tokens.textFrom(first), name, ifNotExists, columnNames, options, source, withData));
+            tokens.textFrom(first), name, orReplace, ifNotExists, columnNames, options, source, withData));
+  }
+
+  /** Reads a condition, and gives the query for the view's rows that pass it. */
+  private DataStatement.Query rowsOf(String view) {
+    Token first = tokens.peek();
+    var _ = expressions.expression();
+    String sql = "SELECT FROM %s WHERE %s".formatted(view, tokens.textFrom(first));
+    return new DataStatement.Query(sql, StatementParser.parseQuery(sql));
   }
 
   private boolean withData() {

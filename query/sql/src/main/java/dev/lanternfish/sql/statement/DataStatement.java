@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.statement;
 
+import org.jspecify.annotations.Nullable;
 import dev.lanternfish.sql.syntax.Change;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.sql.syntax.QueryExpression;
@@ -52,6 +53,7 @@ public sealed interface DataStatement extends Statement {
   record CreateMaterializedView(
       String sql,
       QualifiedName name,
+      boolean orReplace,
       boolean ifNotExists,
       List<String> columnNames,
       Map<String, String> options,
@@ -59,5 +61,10 @@ public sealed interface DataStatement extends Statement {
       boolean withData)
       implements Materializing {}
 
-  record Refresh(String sql, QualifiedName name, boolean withData) implements Materializing {}
+  /**
+   * @param picked the view's rows that pass EXCEPT WHERE, if that is given
+   */
+  record Refresh(
+      String sql, QualifiedName name, boolean withData, boolean keepsAnswers, @Nullable Query picked)
+      implements Materializing {}
 }

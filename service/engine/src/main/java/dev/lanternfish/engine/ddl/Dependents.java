@@ -31,14 +31,14 @@ public final class Dependents {
         .toList();
   }
 
-  /** The views whose own queries hold {@code model => 'name'}. */
+  /** The views whose own queries hold {@code model => 'name'}, or that keep its answers. */
   public static List<RelationEntry> ofModel(CatalogView catalog, String model) {
     Pattern argument = argumentNaming(model);
     return catalog.list(Keyspace.RELATIONS).stream()
         .filter(
             entry ->
                 entry.query().orElse(null) instanceof RelationEntry.View view
-                    && argument.matcher(view.sql()).find())
+                    && (argument.matcher(view.sql()).find() || entry.materialized().filter(its -> its.keepsAnswersOf(model)).isPresent()))
         .toList();
   }
 

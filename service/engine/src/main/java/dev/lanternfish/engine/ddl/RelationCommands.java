@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.ddl;
 
+import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.ConflictException;
+import dev.lanternfish.catalog.Provenance;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -248,6 +251,7 @@ public final class RelationCommands {
 
   public void drop(List<RelationEntry> relations, boolean cascade) {
     scope.noteChanged(relations);
+    relations.forEach(this::announceLostAnswers);
     announceCascade(drop(scope.transaction(), relations, cascade));
   }
 
@@ -264,6 +268,22 @@ public final class RelationCommands {
             scope
                 .caller()
                 .notice(Notice.of("drop cascades to " + view.kind() + " " + view.name())));
+    views.forEach(this::announceLostAnswers);
+  }
+
+  private void announceLostAnswers(RelationEntry relation) {
+    if (!(relation.materialized().orElse(null) instanceof RelationEntry.Materialized view)) {
+      return;
+    }
+    Long paid = view.paid();
+    if (paid == null ? !Provenance.of(scope.catalog(), relation).isEmpty() : paid > 0) {
+      scope
+          .caller()
+          .notice(
+              Notice.of(
+                  "%s paid answers go with materialized view %s; CREATE OR REPLACE MATERIALIZED VIEW would keep them"
+                      .formatted(paid == null ? "its" : "about " + paid, relation.name())));
+    }
   }
 
   /** Drops all that a schema holds, and the views that read any of it. */
@@ -287,7 +307,13 @@ public final class RelationCommands {
     }
     work.change(
         catalog -> {
-          all.forEach(relation -> DroppedRelation.drop(catalog, catalog.latest(relation)));
+          for (RelationEntry relation : all) {
+            if (!keptTables(catalog.latest(relation)).equals(keptTables(relation))) {
+              throw new ConflictException(
+                  "could not serialize access due to a concurrent refresh of " + relation.name());
+            }
+            DroppedRelation.drop(catalog, catalog.latest(relation));
+          }
           all.forEach(
               relation ->
                   Dependents.requireNone(
@@ -298,9 +324,14 @@ public final class RelationCommands {
     for (RelationEntry relation : all) {
       if (relation.body() instanceof RelationEntry.Stored) {
         work.changeTables().drop(relation.tableName());
+        keptTables(relation).forEach(work.changeTables()::drop);
       }
     }
     return all.stream().filter(relation -> !relations.contains(relation)).toList();
+  }
+
+  private static List<TableName> keptTables(RelationEntry relation) {
+    return relation.materialized().map(RelationEntry.Materialized::keptTables).orElse(List.of());
   }
 
   void truncate(SchemaStatement.Truncate truncate) {
@@ -336,7 +367,7 @@ public final class RelationCommands {
     return Optional.of(scope.names().require(name));
   }
 
-  static void requireKind(RelationEntry relation, RelationKind kind) {
+  public static void requireKind(RelationEntry relation, RelationKind kind) {
     if (!relation.kind().equalsIgnoreCase(kind.toString())) {
       throw new SqlException(
           SqlState.WRONG_OBJECT_TYPE,

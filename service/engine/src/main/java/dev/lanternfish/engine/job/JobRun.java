@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.engine.write.MaterializedViews;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Ticker;
@@ -336,6 +337,10 @@ final class JobRun {
           JobSnapshots.concurrent(services, current)
               .map(by -> new Recheck(scope.apply(caller), scope.apply(caller.at(by.time())), by))
               .orElse(null);
+      if (current.statement() instanceof DataStatement.Refresh refresh
+          && caller.definitions().contains(Schedule.KEYSPACE, job.name())) {
+        MaterializedViews.refuseIfReplaced(scope.apply(caller), refresh);
+      }
       switch (current.statement()) {
         case UtilityStatement.CopyTo copy -> new JobExport(scope.apply(caller), copy).stage();
         case Statement write -> new Writes(scope.apply(caller)).run((DataStatement) write, recheck);

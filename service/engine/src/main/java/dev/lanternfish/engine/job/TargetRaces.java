@@ -31,9 +31,6 @@ final class TargetRaces {
   private final JobEntry job;
   private final InstantSource clock;
 
-  /** A new materialized view can only lose to a change of its sources, which it must not claim. */
-  private final boolean racesForTarget;
-
   private JobDefinition definition;
   private @Nullable Loss pending;
 
@@ -47,7 +44,12 @@ final class TargetRaces {
     this.services = services;
     this.job = job;
     this.definition = definition;
-    racesForTarget = !(definition.statement() instanceof DataStatement.CreateMaterializedView);
+  }
+
+  /** A new materialized view can only lose to a change of its sources, which it must not claim. */
+  private boolean isTarget(TableName table) {
+    return !(definition.statement() instanceof DataStatement.CreateMaterializedView create)
+        || (create.orReplace() && create.name().name().equals(table.name()));
   }
 
   void lost(ConflictException.Race race, ResolvedNames meanings) {
@@ -59,7 +61,7 @@ final class TargetRaces {
   /** What the next try is to run. */
   JobDefinition next() {
     if (pending instanceof Loss loss) {
-      if (racesForTarget && lost >= BEFORE_CLAIMING) {
+      if (isTarget(loss.table()) && lost >= BEFORE_CLAIMING) {
         claim(loss.table());
       }
       move(loss);
@@ -108,7 +110,7 @@ final class TargetRaces {
       Table seen = find(last, name).orElseThrow(() -> JobSnapshots.changed(name));
       Table now =
           find(newest, name)
-              .filter(table -> !racesForTarget || table.continues(seen))
+              .filter(table -> !isTarget(name) || (table.continues(seen) && !wasReplaced(name, last, newest)))
               .orElseThrow(() -> JobSnapshots.changed(name));
       // A refresh that wrote no file has changed only the view's entry.
       return !now.hasContentOf(seen)
@@ -117,11 +119,21 @@ final class TargetRaces {
     }
   }
 
+  /** Whoever submitted the job did not mean to pay for another query. */
+  private static boolean wasReplaced(TableName name, SqlTransaction last, SqlTransaction newest) {
+    return !view(last, name)
+        .map(view -> view.query().sql())
+        .equals(view(newest, name).map(view -> view.query().sql()));
+  }
+
   private static Optional<String> pieces(SqlTransaction work, TableName name) {
+    return view(work, name).map(RelationEntry.Materialized::pieces);
+  }
+
+  private static Optional<RelationEntry.Materialized> view(SqlTransaction work, TableName name) {
     return work.catalog()
         .get(Keyspace.RELATIONS, JobSnapshots.key(name))
-        .flatMap(RelationEntry::materialized)
-        .map(RelationEntry.Materialized::pieces);
+        .flatMap(RelationEntry::materialized);
   }
 
   private static Optional<Table> find(SqlTransaction work, TableName name) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import java.util.stream.IntStream;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
@@ -36,12 +38,20 @@ final class KeptIdentities {
    */
   static Optional<KeptIdentities> find(
       StatementScope scope, Table view, Function<ViewRows, Rel> removed, List<WrittenFile> added) {
-    if (view.rows() == 0 || added.isEmpty()) {
+    // No other view has read a column that came with a new query.
+    List<String> newColumns =
+        scope.refreshing().flatMap(RelationEntry::materialized).orElseThrow().newColumns();
+    List<Integer> compared =
+        IntStream.range(0, view.columns().size())
+            .filter(column -> !newColumns.contains(view.columns().get(column).name()))
+            .boxed()
+            .toList();
+    if (view.rows() == 0 || added.isEmpty() || compared.isEmpty()) {
       return Optional.empty();
     }
     try (var scratch = new ScratchTables(scope, view)) {
       ScanSource fresh = scratch.withOnly(view, added);
-      Query pairs = UnchangedRows.pairs(view.source(), removed, fresh);
+      Query pairs = UnchangedRows.pairs(view.source(), removed, fresh, compared);
       Table table = scratch.createFor("unchanged rows", pairs.outputs());
       List<WrittenFile> files = new Queries(scope).writeAside(pairs, table.writeTarget());
       return files.isEmpty()

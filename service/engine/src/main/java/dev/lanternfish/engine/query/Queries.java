@@ -164,13 +164,26 @@ public final class Queries {
   }
 
   private List<List<@Nullable Object>> runAside(Query query, @Nullable WriteTarget target) {
-    PlannedQuery plan = planToRun(query, target, Long.MAX_VALUE);
-    List<Page> pages = new ArrayList<>();
+    return collectAside(planToRun(query, target, Long.MAX_VALUE));
+  }
+
+  List<List<@Nullable Object>> collectAside(PlannedQuery plan) {
+    UnfilledViews.refuse(scope, plan.plan());
     // What it buys is counted.
-    Purpose purpose =
+    return collect(
+        plan,
         plan.plan().callSites().isEmpty()
             ? Purpose.BOOKKEEPING
-            : new Purpose(Purpose.Kind.SAMPLE, Map.of());
+            : new Purpose(Purpose.Kind.SAMPLE, Map.of()));
+  }
+
+  /** As {@link #writeAside}, with NULL for each answer that is not stored. */
+  List<WrittenFile> writeStored(Query query, WriteTarget target) {
+    return files(collect(planToRun(query, target, Long.MAX_VALUE), Purpose.LOOK_UP));
+  }
+
+  List<List<@Nullable Object>> collect(PlannedQuery plan, Purpose purpose) {
+    List<Page> pages = new ArrayList<>();
     executions.start(plan, Map.of(), purpose).forEach(pages::add);
     return rows(plan, pages);
   }

@@ -1,5 +1,9 @@
 package dev.lanternfish.engine.query;
 
+import java.util.function.Function;
+import dev.lanternfish.tables.iceberg.RowIdentity;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.core.model.CallStats;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -58,6 +62,10 @@ public final class Refresh implements Submitter, CarryOver {
   private final Queries queries;
   private final BoundStatement.Rows bound;
   private final Supplier<Set<String>> present;
+  private final KeptAnswers kept;
+
+  /** The query that runs, which may end with hidden columns, and take kept answers. */
+  private Query query;
 
   /** A job's own, or one that lasts only as long as the statement. */
   private final Supplier<PieceLog> log;
@@ -87,7 +95,17 @@ public final class Refresh implements Submitter, CarryOver {
 
   /** Binds the view's query, with the privileges of its owner. */
   public Refresh(StatementScope outer, RelationEntry entry) {
-    this(outer, entry, null);
+    this(outer, entry, null, null);
+  }
+
+  /**
+   * With KEEP ANSWERS.
+   *
+   * @param picked the view's rows that pass EXCEPT WHERE, if that is given
+   */
+  public static Refresh keepingAnswers(
+      StatementScope outer, RelationEntry entry, @Nullable Rel picked) {
+    return new Refresh(outer, entry, null, new KeptAnswers.Request(picked));
   }
 
   /** Under {@code model_cache = 'off'}, the view leaves all its answers behind. */
@@ -98,10 +116,10 @@ public final class Refresh implements Submitter, CarryOver {
     }
     ViewGeneration fresh = ViewGenerations.forNewAnswers(entry, ViewGenerations.Claimant.of(outer));
     return new Refresh(
-        outer, entry.withBody(new RelationEntry.Stored(view.withGeneration(fresh.id()))), fresh);
+        outer, entry.withBody(new RelationEntry.Stored(view.withGeneration(fresh.id()))), fresh, null);
   }
 
-  private Refresh(StatementScope outer, RelationEntry entry, @Nullable ViewGeneration newAnswers) {
+  private Refresh(StatementScope outer, RelationEntry entry, @Nullable ViewGeneration newAnswers, KeptAnswers.@Nullable Request keep) {
     this.entry = entry;
     this.newAnswers = newAnswers;
     view =
@@ -117,7 +135,7 @@ public final class Refresh implements Submitter, CarryOver {
     present = Suppliers.memoize(() -> Set.copyOf(table.files()));
     files = new ViewFiles(outer.services());
     boolean afresh = outer.caller().settings().models().cache() == ModelSettings.Cache.OFF;
-    last = Suppliers.memoize(() -> afresh ? ViewFiles.Pieces.NONE : files.read(view.pieces()));
+    last = Suppliers.memoize(() -> afresh ? ViewFiles.Pieces.NONE : readLast());
     decisions = Suppliers.memoize(() -> new ViewDecisions(last.get().decisions()));
     log =
         Suppliers.memoize(
@@ -136,17 +154,29 @@ public final class Refresh implements Submitter, CarryOver {
               .formatted(entry.name()));
     }
     scope.requireCopyInto(entry);
+    boolean isRandom = EarlierAnswers.takesRandomAnswer(bound.query());
+    if (isRandom && view.replacement() != null && view.questions() == null && !afresh) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "refresh \"%s\" once before you replace it, so that it keeps the random answers of an earlier release"
+              .formatted(entry.name()));
+    }
+    // Earlier releases' random answers are found by the plans that those made.
+    boolean notesTexts = !isRandom || (view.earlierKeys() == null && !hasAnswersOnlyInPieces());
+    var questions = new ViewQuestions(scope, view, bound.query(), notesTexts);
+    query = questions.query();
+    kept = new KeptAnswers(scope, entry, questions, keep, afresh);
     earlierKeys =
         Suppliers.memoize(
             () ->
-                view.earlierKeys() == null || !EarlierAnswers.takesRandomAnswer(bound.query())
+                view.earlierKeys() == null || !isRandom
                     ? Optional.empty()
                     : Optional.ofNullable(
                         new EarlierAnswers(scope).ofView(view, table, bound.query())));
     byRows =
         Suppliers.memoize(
             () ->
-                mustKeepItsFiles() ? Optional.empty() : RowRefresh.of(scope, table, bound.query()));
+                mustKeepItsFiles() ? Optional.empty() : RowRefresh.of(scope, table, query, hiddenColumns(), kept::holds));
     lineageWithoutKeys =
         Suppliers.memoize(
             () ->
@@ -158,6 +188,25 @@ public final class Refresh implements Submitter, CarryOver {
                             table.writeTarget(),
                             Long.MAX_VALUE)
                         .plan()));
+  }
+
+  /** The rows of another query are of no use, but its decisions may be. */
+  private ViewFiles.Pieces readLast() {
+    ViewFiles.Pieces pieces = files.read(view.pieces());
+    if (view.replacement() == null) {
+      return pieces;
+    }
+    if (pieces.holdRandomAnswers()) {
+      throw SqlException.unsupported(
+          "replacing a view whose files may hold the only copy of random answers from before 0.4.0, other than under model_cache = 'off',");
+    }
+    return new ViewFiles.Pieces("", List.of(), true, pieces.decisions(), null);
+  }
+
+  private List<Column> hiddenColumns() {
+    return query.outputs().size() > table.columns().size()
+        ? List.of(RowIdentity.TEXT_DIGESTS)
+        : List.of();
   }
 
   /** See {@link ViewFiles.Pieces#repeatable}. */
@@ -180,8 +229,12 @@ public final class Refresh implements Submitter, CarryOver {
                 .anyMatch(ViewFiles.Pieces::holdRandomAnswers));
   }
 
-  /** Returns how many rows the view then has. */
-  public long run(boolean withData) {
+  /**
+   * Returns how many rows the view then has.
+   *
+   * @param keepsRows whether its last rows stay even without data, for EXCEPT WHERE
+   */
+  public long run(boolean withData, boolean keepsRows) {
     if (newAnswers != null) {
       new ViewGenerations(scope.services().catalog()).claim(newAnswers, scope);
       scope.change(
@@ -190,8 +243,9 @@ public final class Refresh implements Submitter, CarryOver {
     }
     RowRefresh.State state = null;
     if (withData) {
+      query = kept.stage();
       state = write().orElse(null);
-    } else {
+    } else if (!keepsRows) {
       keepOnly(List.of());
     }
     List<CallSite> sites = withData ? plan().plan().callSites() : List.of();
@@ -201,16 +255,18 @@ public final class Refresh implements Submitter, CarryOver {
         new ViewFiles.Pieces(
             madeLineage, inPieces ? made : List.of(), repeatable, decisions().toKeep(), state);
 
+    String key = files.write(pieces);
+    RelationEntry.AnswerReuse reuse =
+        repeatable
+            ? ViewReuse.of(bound.query(), sites, state != null)
+            : RelationEntry.AnswerReuse.NOT_PROVED;
+    RelationEntry.EarlierKeys keys = earlierKeys.get().orElse(view.earlierKeys());
     var refreshed =
         new RelationEntry.Stored(
-            view.refreshed(
-                files.write(pieces),
-                withData,
-                scope.context().asker(),
-                repeatable
-                    ? ViewReuse.of(bound.query(), sites, state != null)
-                    : RelationEntry.AnswerReuse.NOT_PROVED,
-                earlierKeys.get().orElse(view.earlierKeys())));
+            withData
+                ? view.refreshed(
+                    key, scope.context().asker(), reuse, keys, kept.asked(), answersAdded())
+                : view.unfilled(key, reuse, keys));
     scope.changeRelation(
         entry,
         latest -> {
@@ -229,6 +285,13 @@ public final class Refresh implements Submitter, CarryOver {
     long rows = scope.transaction().changeTables().table(table.name()).orElseThrow().rows();
     Provenances.record(scope, entry.qualifiedName(), bound.query(), rows);
     return rows;
+  }
+
+  /** A first refresh has copied whatever it found stored. A later one may have found its own. */
+  private long answersAdded() {
+    CallStats spent = scope.tracked().progress().calls();
+    long copied = view.asker() == null ? spent.cacheHits() : 0;
+    return Math.max(0, spent.calls() - spent.retries() - spent.hedges()) + copied;
   }
 
   /** Makes these the view's files. It may have some of them already. */
@@ -263,7 +326,7 @@ public final class Refresh implements Submitter, CarryOver {
             plan -> lineageOf(plan).filter(madeLineage::equals).map(_ -> made));
       }
       inPieces = true;
-      keepOnly(keepingIdentities(queries.write(bound.query(), table, Map.of())));
+      keepOnly(keepingIdentities(queries.write(query, table.writeTarget(hiddenColumns()))));
       return Optional.empty();
     } finally {
       scope.tracked().detach();
@@ -275,7 +338,7 @@ public final class Refresh implements Submitter, CarryOver {
   private List<WrittenFile> keepingIdentities(List<WrittenFile> all) {
     Set<String> removed =
         Sets.difference(present.get(), Set.copyOf(Lists.transform(all, table::locationOf)));
-    KeptIdentities kept =
+    KeptIdentities same =
         removed.isEmpty()
             ? null
             : KeptIdentities.find(
@@ -284,18 +347,18 @@ public final class Refresh implements Submitter, CarryOver {
                     stored -> stored.places().inFiles(removed).rows(),
                     all.stream().filter(this::isNew).toList())
                 .orElse(null);
-    if (kept == null) {
+    if (same == null) {
       return all;
     }
     if (made.isEmpty()) {
-      return kept.rewrite(all);
+      return same.rewrite(all);
     }
     made =
         made.stream()
             .map(
                 piece ->
                     piece.writtenFiles().stream().anyMatch(this::isNew)
-                        ? piece.withWrittenFiles(kept.rewrite(piece.writtenFiles()))
+                        ? piece.withWrittenFiles(same.rewrite(piece.writtenFiles()))
                         : piece)
             .toList();
     return made.stream().flatMap(piece -> piece.writtenFiles().stream()).toList();
@@ -305,23 +368,36 @@ public final class Refresh implements Submitter, CarryOver {
     return !present.get().contains(table.locationOf(file));
   }
 
-  public PlannedQuery plan() {
+  /** Fails as the refresh would, short of reading a row, and returns its plan. */
+  public PlannedQuery check() {
+    kept.check();
+    return plan();
+  }
+
+  private PlannedQuery plan() {
     return byRows
         .get()
         .map(RowRefresh::wholePlan)
-        .orElseGet(() -> queries.plan(bound.query(), table.writeTarget(), Long.MAX_VALUE));
+        .orElseGet(() -> queries.plan(query, table.writeTarget(hiddenColumns()), Long.MAX_VALUE));
   }
 
   /** The plan that it prices is the last that the statement notes. */
   public List<String> explain() {
+    query = kept.stage();
     PlannedQuery plan = plan();
+    // A new view has no answers of its own, and a sample tells well enough what it would copy.
+    Function<PlannedQuery, Map<Integer, Double>> countMissing =
+        view.asker() == null
+            ? _ -> Map.of()
+            : part -> new StoredAnswers(scope, new Executions(scope)).countMissing(part, kept::firstAlike);
     Optional<String> lineage = lineageOf(plan.plan()).filter(_ -> RecallSite.of(plan).isEmpty());
     RowRefresh rows = byRows.get().orElse(null);
     PlannedQuery priced = plan;
     String how;
-    if (rows != null && lastState().filter(rows::continues).isPresent()) {
+    boolean continues = rows != null && lastState().filter(rows::continues).isPresent();
+    if (rows != null && continues) {
       how = "incremental: it computes only new and changed " + rows.unit();
-      priced = rows.preview(lastState().orElseThrow());
+      priced = rows.preview(lastState().orElseThrow(), countMissing);
     } else if (rows == null && lineage.isEmpty()) {
       how = "in full, since its rows do not each come from one row or one group of a table";
     } else if (rows != null || earlier(lineage.orElseThrow()).isEmpty()) {
@@ -330,6 +406,9 @@ public final class Refresh implements Submitter, CarryOver {
       how =
           "incremental: it reads only new and changed files, and those that shared a piece with them";
       priced = plan.pricedForShare(shareOutside(earlier(lineage.orElseThrow()), plan.plan()));
+    }
+    if (!continues) {
+      priced = priced.withUnstoredCalls(countMissing.apply(plan));
     }
     List<String> lines = queries.explain(priced);
     scope.tracked().planned(priced);

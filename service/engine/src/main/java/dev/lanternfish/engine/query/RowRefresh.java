@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.query;
 
+import java.util.stream.Stream;
+import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.core.type.Column;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -65,6 +68,7 @@ final class RowRefresh {
   private final StatementScope scope;
   private final Queries queries;
   private final Table table;
+  private final WriteTarget target;
   private final TracedView view;
   private final PlannedQuery wholePlan;
   private final String lineage;
@@ -75,7 +79,8 @@ final class RowRefresh {
   private boolean metTimeWord;
 
   private RowRefresh(
-      StatementScope scope, Table table, TracedView view, PlannedQuery wholePlan, String lineage) {
+      StatementScope scope, Table table, WriteTarget target, TracedView view, PlannedQuery wholePlan, String lineage) {
+ this.target = target;
     this.scope = scope;
     this.queries = new Queries(scope);
     this.table = table;
@@ -84,19 +89,32 @@ final class RowRefresh {
     this.lineage = lineage;
   }
 
-  /** Empty unless this is proved to give the rows of a full refresh, for no more calls. */
-  static Optional<RowRefresh> of(StatementScope scope, Table table, Query query) {
+  /**
+   * Empty unless this is proved to give the rows of a full refresh, for no more calls.
+   *
+   * @param hidden the query's last outputs, which are no columns of the view
+   * @param isKept tells the tables of kept answers, which it does not follow however large they are
+   */
+  static Optional<RowRefresh> of(
+      StatementScope scope,
+      Table table,
+      Query query,
+      List<Column> hidden,
+      Predicate<ScanSource> isKept) {
     Storage storage = scope.services().storage();
     TracedView view =
         ViewShapes.trace(
                 query,
                 scope.context(),
-                scan -> storage.splits(scan).stream().mapToLong(Split::rows).sum())
+                scan -> isKept.test(scan.source()) ? -1 : storage.splits(scan).stream().mapToLong(Split::rows).sum())
             .orElse(null);
     if (view == null) {
       return Optional.empty();
     }
-    PlannedQuery plan = new Queries(scope).plan(view.all(), target(table), Long.MAX_VALUE);
+    WriteTarget target =
+        table.writeTarget(
+            Stream.concat(hidden.stream(), RowIdentity.TRACE_COLUMNS.stream()).toList());
+    PlannedQuery plan = new Queries(scope).plan(view.all(), target, Long.MAX_VALUE);
     // A proxy is learned from the whole input, and checked against it.
     if (!plan.plan().callSites().stream()
         .allMatch(site -> site.agreement() == null && !(view.isGrouped() && site.isRandom()))) {
@@ -107,11 +125,7 @@ final class RowRefresh {
         Hashing.sha256().hashBytes(Json.write(Arrays.asList(counted.columns(), counted.filter())));
     return PieceLineage.apartFrom(
             counted.source(), plan.plan(), storage::splits, scope.context().timeZone())
-        .map(lineage -> new RowRefresh(scope, table, view, plan, lineage + relevance));
-  }
-
-  private static WriteTarget target(Table table) {
-    return table.writeTarget(RowIdentity.TRACE_COLUMNS);
+        .map(lineage -> new RowRefresh(scope, table, target, view, plan, lineage + relevance));
   }
 
   PlannedQuery wholePlan() {
@@ -149,21 +163,23 @@ final class RowRefresh {
    * What EXPLAIN shows and prices. It reads only the changed files, so it takes each lost row to be
    * of another group.
    */
-  PlannedQuery preview(State last) {
+  PlannedQuery preview(State last, Function<PlannedQuery, Map<Integer, Double>> countMissing) {
     if (wholePlan.estimatedCalls() == 0) {
       return wholePlan;
     }
     SourceCensus census = last.census.update(view.source(), scope).orElse(null);
     SourceChanges changes = census == null ? null : changesSince(last, census).orElse(null);
     if (census == null || changes == null) {
-      return wholePlan;
+      return wholePlan.withUnstoredCalls(countMissing.apply(wholePlan));
     }
     return switch (view.preview(changes, table.source())) {
-      case TracedView.Preview.Rows(Query fresh) ->
-          wholePlan.pricedAs(queries.plan(fresh, target(table), Long.MAX_VALUE));
+      case TracedView.Preview.Rows(Query fresh) -> {
+        PlannedQuery part = queries.plan(fresh, target, Long.MAX_VALUE);
+        yield wholePlan.pricedAs(part.withUnstoredCalls(countMissing.apply(part)));
+      }
       case TracedView.Preview.Groups(Query count) -> {
         long grown = (Long) requireNonNull(queries.collectAside(count).getFirst().getFirst());
-        yield wholePlan.pricedForGroups(grown + census.rowsLostSince(last.census));
+        yield wholePlan.pricedForGroups(grown + census.rowsLostSince(last.census)).withUnstoredCalls(countMissing.apply(wholePlan));
       }
     };
   }
@@ -186,7 +202,7 @@ final class RowRefresh {
 
     PlannedQuery plan =
         delta
-            .map(found -> queries.plan(found.fresh(), target(table), Long.MAX_VALUE))
+            .map(found -> queries.plan(found.fresh(), target, Long.MAX_VALUE))
             .orElse(wholePlan);
     List<WrittenFile> written = queries.write(plan, Map.of());
     long lost =

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import java.util.function.Supplier;
+import java.util.function.BiFunction;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.type.Column;
@@ -91,26 +93,33 @@ public final class ScratchTables implements AutoCloseable {
    */
   Optional<ScanSource> store(StatementScope scope, String name, String version, Query query) {
     Table table = createFor(name, query.outputs());
-    byte[] kept =
-        scope
-            .caller()
-            .once(
-                name + version,
-                () ->
-                    Json.write(
-                        new Queries(scope)
-                            .writeAside(query, table.writeTarget()).stream()
-                                .map(
-                                    file ->
-                                        new KeptFile(
-                                            file.rows(), file.description().toStringUtf8()))
-                                .toList()));
     List<WrittenFile> files =
-        Stream.of(Json.read(kept, KeptFile[].class))
-            .map(file -> new WrittenFile(file.rows, Slices.utf8Slice(file.description)))
-            .toList();
+        inEachRun(
+            scope.caller()::once,
+            name + version,
+            () -> new Queries(scope).writeAside(query, table.writeTarget()));
     staged.append(table.name(), files);
     return files.isEmpty() ? Optional.empty() : Optional.of(current(table).source());
+  }
+
+  /**
+   * Gives each run of a job the files that its first wrote.
+   *
+   * @param once as {@link Caller#once}
+   */
+  static List<WrittenFile> inEachRun(
+      BiFunction<String, Supplier<byte[]>, byte[]> once,
+      String name,
+      Supplier<List<WrittenFile>> write) {
+    Supplier<byte[]> first =
+        () ->
+            Json.write(
+                write.get().stream()
+                    .map(file -> new KeptFile(file.rows(), file.description().toStringUtf8()))
+                    .toList());
+    return Stream.of(Json.read(once.apply(name, first), KeptFile[].class))
+        .map(file -> new WrittenFile(file.rows, Slices.utf8Slice(file.description)))
+        .toList();
   }
 
   /** A version of any table that has just these files, for reading them. */

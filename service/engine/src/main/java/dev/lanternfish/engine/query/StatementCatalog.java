@@ -262,10 +262,12 @@ public final class StatementCatalog implements BinderCatalog {
     if (!(relation instanceof Relation.Table table)) {
       return relation;
     }
-    boolean isStored =
+    boolean keepsOrder =
         scope.system().table(table.name()).isEmpty()
-            && entry(table.name()).body() instanceof RelationEntry.Stored;
-    return isStored
+            && entry(table.name()).body() instanceof RelationEntry.Stored stored
+            // A materialized view's columns move when it is replaced, and are never renamed.
+            && (stored.view() == null || dependency.wholeRow());
+    return keepsOrder
         ? ViewColumns.byPosition(table, dependency)
         : ViewColumns.byName(table, dependency, table.name().name());
   }

@@ -1,5 +1,10 @@
 package dev.lanternfish.engine.query;
 
+import java.util.function.IntUnaryOperator;
+import static java.util.Objects.requireNonNull;
+import dev.lanternfish.planner.explain.UnstoredCalls;
+import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.planner.RecallSite;
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
@@ -25,6 +30,9 @@ import java.util.stream.IntStream;
 record StoredAnswers(StatementScope scope, Executions executions) {
   private static final String SOURCE = "the sampled inputs";
   private static final int PAGE_ROWS = 256;
+
+  /** A count reads every text, so beyond this many calls a sample must do. */
+  private static final long MOST_COUNTED = 10_000_000;
 
   /** Empty if the statement would use none, or if the workers cannot tell now. */
   OptionalDouble share(InputSample sample) {
@@ -54,6 +62,34 @@ record StoredAnswers(StatementScope scope, Executions executions) {
       return OptionalDouble.empty();
     }
     return OptionalDouble.of((double) stored[0] / sample.arguments().size());
+  }
+
+  /**
+   * How many calls each of a plan's sites would buy, by a look-up of all its inputs. Empty if there
+   * are too many for that, or if the workers cannot tell now.
+   *
+   * @param firstAlike as in {@link UnstoredCalls#of}
+   */
+  Map<Integer, Double> countMissing(PlannedQuery plan, IntUnaryOperator firstAlike) {
+    if (scope.caller().settings().models().cache() == ModelSettings.Cache.OFF
+        || !plan.showsRows()
+        || plan.estimatedCalls() > MOST_COUNTED
+        || RecallSite.of(plan).isPresent()) {
+      return Map.of();
+    }
+    try {
+      return UnstoredCalls.of(
+          plan,
+          firstAlike,
+          count ->
+              (Long)
+                  requireNonNull(
+                      new Queries(scope).collect(count, Purpose.LOOK_UP).getFirst().getFirst()));
+    } catch (SqlException _) {
+      scope.tracked().detach();
+      scope.tracked().checkNotCancelled();
+      return Map.of();
+    }
   }
 
   private static Query query(InputSample sample) {

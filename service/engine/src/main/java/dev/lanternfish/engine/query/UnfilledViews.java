@@ -21,6 +21,8 @@ final class UnfilledViews {
         // A job's needs may be those of an earlier snapshot.
         .flatMap(view -> scope.catalog().get(Keyspace.RELATIONS, view.key()).stream())
         .filter(RelationEntry::awaitsRefresh)
+        // Its own refresh reads its last rows.
+        .filter(view -> scope.refreshing().filter(own -> own.oid() == view.oid()).isEmpty())
         .filter(view -> scans(plan, scope.transaction().table(view).source()))
         .findFirst()
         .ifPresent(

@@ -66,6 +66,11 @@ final class Dispatcher {
   /** Finds a statement's parameter types and columns, and changes nothing. */
   Session.Signature describe(StatementScope scope, Statement statement, List<SqlType> declared) {
     DataStatement data = dataStatement(statement);
+    if (data instanceof DataStatement.Refresh refresh && refresh.picked() != null) {
+      return new Session.Signature(
+          new Queries(scope).binder().describe(refresh.picked(), declared).parameterTypes(),
+          fixedColumns(statement));
+    }
     if (data == null || data instanceof DataStatement.Materializing) {
       return new Session.Signature(textWhereUnknown(declared), fixedColumns(statement));
     }

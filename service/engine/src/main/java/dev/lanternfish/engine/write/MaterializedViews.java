@@ -1,5 +1,15 @@
 package dev.lanternfish.engine.write;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Set;
+import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.engine.query.Queries;
+import dev.lanternfish.engine.ddl.ViewReplacement;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.SqlTransaction;
@@ -32,11 +42,48 @@ public final class MaterializedViews {
         RelationEntry view = scope.names().require(refresh.name());
         scope.require(new RequiredPrivilege.OnRelation(view, null));
         yield Optional.of(
-            refresh.withData() ? Refresh.ofExisting(scope, view) : new Refresh(scope, view));
+            refresh.keepsAnswers() && view.materialized().isPresent()
+                ? Refresh.keepingAnswers(scope, view, pick(scope, view, refresh.picked()))
+                : ofExisting(scope, view, refresh.withData()));
       }
-      case DataStatement.CreateMaterializedView create ->
-          create(scope, create, preview).map(view -> new Refresh(scope, view));
+      case DataStatement.CreateMaterializedView create -> create(scope, create, preview);
     };
+  }
+
+  private static Refresh ofExisting(StatementScope scope, RelationEntry view, boolean withData) {
+    return withData ? Refresh.ofExisting(scope, view) : new Refresh(scope, view);
+  }
+
+  /** The view's last rows that pass EXCEPT WHERE. */
+  private static @Nullable Rel pick(
+      StatementScope scope, RelationEntry view, DataStatement.@Nullable Query picked) {
+    if (picked == null) {
+      return null;
+    }
+    var rows = (BoundStatement.Rows) new Queries(scope).bind(picked);
+    if (SharedQueries.relations(rows.query().rel()).stream().anyMatch(Rels::hasCalls)) {
+      throw SqlException.unsupported("a model call in EXCEPT WHERE");
+    }
+    for (String column : view.materialized().orElseThrow().newColumns()) {
+      if (rows.columnsUsed().getOrDefault(view.qualifiedName(), Set.of()).contains(column)) {
+        throw new SqlException(
+            SqlState.UNDEFINED_COLUMN,
+            "EXCEPT WHERE reads the view's last rows, which do not have its new column \"%s\""
+                .formatted(column));
+      }
+    }
+    return rows.query().rel();
+  }
+
+  /** No schedule may be the first to run a query that was replaced WITH NO DATA. */
+  public static void refuseIfReplaced(StatementScope scope, DataStatement.Refresh scheduled) {
+    RelationEntry view = scope.names().require(scheduled.name());
+    if (view.materialized().filter(its -> its.replacement() != null).isPresent()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "materialized view \"%s\" was replaced WITH NO DATA: refresh it once by hand, with KEEP ANSWERS if a question has changed"
+              .formatted(view.name()));
+    }
   }
 
   /** As {@link #refreshOf}, for a statement that is only checked. */
@@ -51,7 +98,7 @@ public final class MaterializedViews {
     return lines;
   }
 
-  private static Optional<RelationEntry> create(
+  private static Optional<Refresh> create(
       StatementScope scope, DataStatement.CreateMaterializedView create, boolean preview) {
     QualifiedName name = scope.names().forCreation(create.name(), false);
     var relations = new RelationCommands(scope);
@@ -62,6 +109,13 @@ public final class MaterializedViews {
     if (query.reads(scope.catalog()).stream().anyMatch(RelationEntry::temporary)) {
       throw SqlException.unsupported("a materialized view of temporary tables or views");
     }
+    if (create.orReplace() && scope.catalog().relation(name).isPresent()) {
+      RelationEntry old = scope.names().require(name);
+      RelationCommands.requireKind(old, RelationKind.MATERIALIZED_VIEW);
+      scope.require(new RequiredPrivilege.OnRelation(old, null));
+      RelationEntry replaced = new ViewReplacement(scope, old).apply(query, create.options());
+      return Optional.of(ofExisting(scope, replaced, create.withData()));
+    }
     var generations = new ViewGenerations(scope.services().catalog());
     ViewGeneration answers =
         generations.forNewView(name, ViewGenerations.Claimant.of(scope), scope.catalog());
@@ -71,10 +125,9 @@ public final class MaterializedViews {
     relations.createStored(
         name,
         new RelationEntry.Stored(
-            new RelationEntry.Materialized(
-                query, answers.id(), null, true, null, null, answers.earlierKeys())),
+            RelationEntry.Materialized.ofNew(query, answers.id(), answers.earlierKeys())),
         query.columns().stream().map(ColumnDefinition::of).toList(),
         create.options());
-    return Optional.of(scope.names().require(name));
+    return Optional.of(new Refresh(scope, scope.names().require(name)));
   }
 }

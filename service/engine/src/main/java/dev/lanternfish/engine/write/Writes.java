@@ -149,7 +149,7 @@ public final class Writes {
   private String materialize(DataStatement.Materializing statement) {
     Optional<Long> rows =
         MaterializedViews.refreshOf(scope, statement)
-            .map(refresh -> refresh.run(statement.withData()));
+            .map(refresh -> refresh.run(statement.withData(), statement instanceof DataStatement.CreateMaterializedView));
     rows.ifPresent(scope.tracked()::countRows);
     if (statement instanceof DataStatement.Refresh) {
       return "REFRESH MATERIALIZED VIEW";
@@ -163,7 +163,7 @@ public final class Writes {
   public void check(DataStatement statement) {
     if (statement instanceof DataStatement.Materializing view) {
       MaterializedViews.previewOf(scope, view)
-          .ifPresent(refresh -> new Executions(scope).lookUpDescribed(refresh.plan()));
+          .ifPresent(refresh -> new Executions(scope).lookUpDescribed(refresh.check()));
       return;
     }
     BoundStatement bound = queries.bind(statement);

@@ -142,6 +142,16 @@ class SchedulesTest {
   }
 
   @Test
+  void noRunIsTheFirstToBuyAViewsReplacedQuery() {
+    first.run("DROP JOB nightly");
+    first.run("CREATE MATERIALIZED VIEW v AS TABLE digest WITH NO DATA");
+    first.run("SUBMIT JOB nightly SCHEDULE '0 2 * * *' AS REFRESH MATERIALIZED VIEW v");
+    first.run("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT -id FROM digest WITH NO DATA");
+    first.tick(night(0));
+    assertFails(second, "WAIT FOR JOB nightly", "55000");
+  }
+
+  @Test
   void aRunWhoseTableDoesNotAnswerStaysDueAndHoldsUpNoOther() throws Exception {
     store.list("tables/").forEach(file -> silent.add(file.key()));
     first.run("CREATE TABLE other (id int)");

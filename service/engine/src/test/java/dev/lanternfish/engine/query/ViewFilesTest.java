@@ -70,8 +70,7 @@ class ViewFilesTest {
     var query = new RelationEntry.View("SELECT 1", List.of(), List.of(), List.of());
     var view =
         new RelationEntry.Stored(
-            new RelationEntry.Materialized(
-                query, claim(live, now), current, false, null, null, null));
+            RelationEntry.Materialized.ofNew(query, claim(live, now), null).unfilled(current, RelationEntry.AnswerReuse.ALWAYS, null));
     Access access = Access.ownedBy("ana");
     Edit define =
         draft -> {

@@ -30,7 +30,7 @@ import org.apache.iceberg.types.Types.NestedField;
  * Where our tables keep {@link Scan#FIRST_FILE} and {@link Scan#FIRST_POSITION}. A file of new rows
  * stores neither. One that rewrites rows has both as its last columns, under field ids that no
  * schema has, so other engines pass over them. {@link Scan#TRACE_FILE} and {@link
- * Scan#TRACE_NUMBER} are kept in the same way, after them.
+ * Scan#TRACE_NUMBER} are kept in the same way, after them, as is {@link Scan#TEXT_DIGESTS}.
  */
 public final class RowIdentity {
   public static final List<Column> COLUMNS =
@@ -40,8 +40,11 @@ public final class RowIdentity {
   public static final List<Column> TRACE_COLUMNS =
       List.of(new Column("_trace_file", SqlType.TEXT), new Column("_trace_number", SqlType.BIGINT));
 
+  public static final Column TEXT_DIGESTS = new Column("_texts", SqlType.BYTEA);
+
+  /** All that a materialized view's rows may have. */
   public static final List<Column> WITH_TRACE =
-      Stream.concat(COLUMNS.stream(), TRACE_COLUMNS.stream()).toList();
+      Stream.of(COLUMNS, TRACE_COLUMNS, List.of(TEXT_DIGESTS)).flatMap(List::stream).toList();
 
   /** Iceberg reserves the highest 200 ids. */
   private static final int FIRST_FIELD_ID = Integer.MAX_VALUE - 1000;
@@ -52,7 +55,11 @@ public final class RowIdentity {
     return NestedField.optional(
         FIRST_FIELD_ID + WITH_TRACE.indexOf(hidden),
         hidden.name(),
-        hidden.type().equals(SqlType.TEXT) ? Types.StringType.get() : Types.LongType.get());
+        switch (hidden.type().kind()) {
+          case TEXT -> Types.StringType.get();
+          case BYTEA -> Types.BinaryType.get();
+          default -> Types.LongType.get();
+        });
   }
 
   /** The schema of a file that also has these hidden columns. */
@@ -84,6 +91,7 @@ public final class RowIdentity {
                       moved ? stored(COLUMNS.getLast(), footer) : Channel.Hidden.ROW_NUMBER;
                   case Scan.TRACE_FILE -> stored(TRACE_COLUMNS.getFirst(), footer);
                   case Scan.TRACE_NUMBER -> stored(TRACE_COLUMNS.getLast(), footer);
+                  case Scan.TEXT_DIGESTS -> stored(TEXT_DIGESTS, footer);
                   case Scan.MARKED -> new Channel.Constant(SqlType.BOOLEAN, true);
                   default -> Channel.of(position, columns);
                 })

@@ -101,13 +101,20 @@ public final class TableEditor {
 
   /** Replaces the column at a position, removes it (null), or adds one at the end. */
   public String setColumn(TableMetadata table, int position, @Nullable TableColumn column) {
-    TableSchema before = TableSchema.of(table);
-    TableSchema after = before.with(position, column, table.lastColumnId());
+    return setSchema(table, TableSchema.of(table).with(position, column, table.lastColumnId()));
+  }
+
+  /** For a table whose columns have no defaults. */
+  public String setColumns(TableMetadata table, List<TableColumn> columns) {
+    return setSchema(table, TableSchema.of(table).withAll(columns, table.lastColumnId()));
+  }
+
+  private String setSchema(TableMetadata table, TableSchema after) {
     for (PartitionField field : table.spec().fields()) {
       if (after.iceberg().findField(field.sourceId()) == null) {
         throw new SqlException(
             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "the table is partitioned by column \"" + before.field(position).name() + "\"");
+            "the table is partitioned by column \"" + table.schema().findColumnName(field.sourceId()) + "\"");
       }
       if (after.iceberg().findField(field.name()) instanceof NestedField namesake
           && !(field.transform().isIdentity() && namesake.fieldId() == field.sourceId())) {

@@ -194,6 +194,17 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
     return of(newFields, newColumns);
   }
 
+  /** With these columns in place of its own. One whose name and type stay keeps its field. */
+  public TableSchema withAll(List<TableColumn> others, int lastFieldId) {
+    var lastId = new AtomicInteger(lastFieldId);
+    List<NestedField> fields = new ArrayList<>();
+    for (TableColumn column : others) {
+      int same = plainColumns().indexOf(column.column());
+      fields.add(same >= 0 ? field(same) : field(lastId.incrementAndGet(), column, lastId));
+    }
+    return of(fields, others);
+  }
+
   /**
    * The properties of a table that is altered to have these columns, of which the last may be new.
    */

@@ -66,6 +66,12 @@ class RestoredStoreTest {
       before.run(
           "CREATE MATERIALIZED VIEW digest AS SELECT ai_complete('[tag:view] ' || id) FROM tickets");
       before.run(
+          """
+          CREATE TABLE topics AS SELECT unnest(ARRAY['a', 'b']) AS name;
+          CREATE MATERIALIZED VIEW labelled AS SELECT ai_classify('t' || id, ARRAY(TABLE topics)) AS topic FROM tickets;
+          INSERT INTO topics VALUES ('c');
+          REFRESH MATERIALIZED VIEW labelled KEEP ANSWERS""");
+      before.run(
           "SUBMIT JOB finished AS CREATE TABLE copied AS TABLE tickets; WAIT FOR JOB finished");
       numbers.createModel(before);
       RandomAnswerQueries.createSources(before, folder);
@@ -286,5 +292,11 @@ class RestoredStoreTest {
 
     assertThat(answered(job) - (long) sql.number("SELECT count(*) FROM " + job))
         .isLessThan(bought / 2);
+  }
+
+  @Test
+  void aViewKeepsItsAnswersToAnEarlierQuestion() throws Exception {
+    sql.run("REFRESH MATERIALIZED VIEW labelled");
+    assertThat(sql.number("SELECT count(*) FROM labelled WHERE topic <> 'c'")).isEqualTo(ROWS);
   }
 }

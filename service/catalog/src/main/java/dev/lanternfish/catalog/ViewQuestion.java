@@ -1,0 +1,66 @@
+package dev.lanternfish.catalog;
+
+import java.util.stream.Stream;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.tables.TableName;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One call of a materialized view, as its last refresh made it.
+ *
+ * @param columns the view's columns that show its answer
+ * @param written a hash of its text in the query
+ * @param identity a hash of its model and its question, which is equal while its answers apply
+ * @param draw null unless its answers are random
+ * @param asked null unless KEEP ANSWERS could keep its answers
+ * @param kept null unless some of its texts keep their answers to an earlier question
+ */
+@JsonInclude(JsonInclude.Include.NON_NULL)
+public record ViewQuestion(
+    ModelFunction function,
+    List<String> columns,
+    String written,
+    String identity,
+    @Nullable Draw draw,
+    @Nullable Asked asked,
+    @Nullable Kept kept) {
+
+  /**
+   * @param occurrence its number in the query's text
+   * @param number the one in its answers' keys, which an earlier text may have given it
+   */
+  public record Draw(int occurrence, int number) {}
+
+  /**
+   * All that it takes to find its answers again.
+   *
+   * @param place which of a row's digests is that of its text
+   * @param origin the model's first generation, which a later model of that name does not have
+   * @param options the model's
+   * @param arguments those after its text
+   */
+  public record Asked(
+      int place,
+      String model,
+      long origin,
+      Map<String, String> options,
+      List<Expr.Constant> arguments) {}
+
+  /**
+   * @param table has the answers, by the digests of their texts
+   * @param models those that gave them
+   */
+  public record Kept(TableName table, List<String> models) {}
+
+  public static List<TableName> tablesOf(List<ViewQuestion> questions) {
+    return questions.stream().flatMap(each -> Stream.ofNullable(each.kept)).map(Kept::table).toList();
+  }
+
+  public ViewQuestion keeping(@Nullable Kept answers) {
+    return new ViewQuestion(function, columns, written, identity, draw, asked, answers);
+  }
+}
