@@ -51,6 +51,11 @@
       <artifactId>jtokkit</artifactId>
       <version>1.1.0</version>
     </dependency>
+    <dependency>
+      <groupId>org.jsoup</groupId>
+      <artifactId>jsoup</artifactId>
+      <version>1.24.1</version>
+    </dependency>
   </dependencies>
 
   <build>

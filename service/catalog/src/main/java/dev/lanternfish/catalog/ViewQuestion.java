@@ -1,12 +1,12 @@
 package dev.lanternfish.catalog;
 
-import java.util.stream.Stream;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.tables.TableName;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +57,10 @@ public record ViewQuestion(
   public record Kept(TableName table, List<String> models) {}
 
   public static List<TableName> tablesOf(List<ViewQuestion> questions) {
-    return questions.stream().flatMap(each -> Stream.ofNullable(each.kept)).map(Kept::table).toList();
+    return questions.stream()
+        .flatMap(each -> Stream.ofNullable(each.kept))
+        .map(Kept::table)
+        .toList();
   }
 
   public ViewQuestion keeping(@Nullable Kept answers) {

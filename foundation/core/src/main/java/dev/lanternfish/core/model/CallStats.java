@@ -2,6 +2,7 @@ package dev.lanternfish.core.model;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.ImmutableSortedSet;
 import com.google.common.collect.Sets;
 import java.util.Set;
@@ -14,6 +15,7 @@ import java.util.Set;
  * @param cacheHits rows answered from what an earlier statement stored
  * @param packsCutTo the fewest rows that failed checks have left in a pack, or 0 if none failed
  * @param proxyAnswers rows answered by a learned proxy
+ * @param shortenedRows those whose answer is about only the ends of their text
  * @param gatewaysDown those that did not work at some time, while others of their pool did
  */
 public record CallStats(
@@ -27,6 +29,7 @@ public record CallStats(
     double cost,
     int packsCutTo,
     long proxyAnswers,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long shortenedRows,
     Set<String> gatewaysDown) {
   public static final CallStats ZERO = new CallStats(0, 0, 0, 0, 0, 0, 0, 0);
 
@@ -55,6 +58,7 @@ public record CallStats(
         cost,
         0,
         0,
+        0,
         Set.of());
   }
 
@@ -72,13 +76,25 @@ public record CallStats(
             ? packsCutTo + other.packsCutTo
             : Math.min(packsCutTo, other.packsCutTo),
         proxyAnswers + other.proxyAnswers,
+        shortenedRows + other.shortenedRows,
         Sets.union(gatewaysDown, other.gatewaysDown));
   }
 
   /** Without the counts of rows that cost nothing. */
   public CallStats paidPart() {
     return new CallStats(
-        calls, retries, hedges, 0, 0, inputTokens, outputTokens, cost, packsCutTo, 0, gatewaysDown);
+        calls,
+        retries,
+        hedges,
+        0,
+        0,
+        inputTokens,
+        outputTokens,
+        cost,
+        packsCutTo,
+        0,
+        0,
+        gatewaysDown);
   }
 
   public CallStats minus(CallStats other) {
@@ -93,6 +109,7 @@ public record CallStats(
         cost - other.cost,
         0,
         proxyAnswers - other.proxyAnswers,
+        shortenedRows - other.shortenedRows,
         Set.of());
   }
 }

@@ -151,6 +151,11 @@ public enum ModelFunction {
     return this != COMPLETE && this != EMBED;
   }
 
+  /** Whether its answer is its text in another form, so that no part of that may be left out. */
+  public boolean rewritesItsText() {
+    return this == REDACT || this == TRANSLATE;
+  }
+
   public Model.Kind modelKind() {
     return switch (this) {
       case EMBED -> Model.Kind.EMBEDDING;

@@ -15,9 +15,9 @@ public enum PromptArgument {
   SCHEMA,
 
   /**
-   * 'split' summarizes a text that is too long for the model, in parts. It is off, since it makes
-   * more calls and gives a summary of summaries. Turn it on for long threads. Its gain was not
-   * measured, and it has no journal entry.
+   * An {@link Overflow}, which gives a text that is too long an answer. It is off, since that
+   * answer is about less than the whole text, or about its parts one by one. Turn it on for long
+   * threads. See journal/shorter-texts.md.
    */
   ON_OVERFLOW;
 
@@ -27,9 +27,9 @@ public enum PromptArgument {
 
   public boolean appliesTo(ModelFunction function) {
     return switch (this) {
-      case INSTRUCTIONS, EXAMPLES, MAX_TOKENS -> function.modelKind() == Model.Kind.CHAT;
+      case INSTRUCTIONS, EXAMPLES, MAX_TOKENS, ON_OVERFLOW ->
+          function.modelKind() == Model.Kind.CHAT;
       case DESCRIPTIONS -> function == ModelFunction.CLASSIFY || function == ModelFunction.LABELS;
-      case ON_OVERFLOW -> function == ModelFunction.SUMMARIZE;
       case SCHEMA -> function == ModelFunction.EXTRACT;
     };
   }

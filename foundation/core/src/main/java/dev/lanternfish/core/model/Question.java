@@ -5,7 +5,8 @@ package dev.lanternfish.core.model;
  * request, so the wording that is sent is the wording that was hashed.
  *
  * @param instruction empty where the text is the whole prompt
- * @param splits whether a text that is too long for the model is asked about in parts
+ * @param splits whether a text that is too long for the model is asked about again, in parts or
+ *     shortened
  */
 public record Question(
     ModelFunction function, String instruction, AnswerShape shape, Size size, boolean splits) {

@@ -118,15 +118,22 @@ final class QuestionBuilder {
     }
     examples().forEach(example -> whole.add("Example: " + example));
     return new Question(
-        function, limited(whole.toString()), shape, requestedSize().orElse(size), splits());
+        function,
+        limited(whole.toString()),
+        shape,
+        requestedSize().orElse(size),
+        overflow() != Overflow.ERROR);
   }
 
-  private boolean splits() {
+  Overflow overflow() {
     Object choice = Objects.requireNonNullElse(named(PromptArgument.ON_OVERFLOW), "error");
-    if (!List.of("error", "split").contains(choice)) {
-      throw invalid("takes 'error' or 'split' for on_overflow");
+    List<Overflow> possible =
+        Stream.of(Overflow.values()).filter(each -> each.appliesTo(function)).toList();
+    List<String> names = possible.stream().map(Overflow::sqlName).toList();
+    if (!names.contains(choice)) {
+      throw invalid("takes '%s' for on_overflow".formatted(String.join("' or '", names)));
     }
-    return choice.equals("split");
+    return possible.get(names.indexOf(choice));
   }
 
   private String descriptions(List<String> labels) {

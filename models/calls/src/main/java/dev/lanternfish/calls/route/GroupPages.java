@@ -11,7 +11,10 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
-/** Gives a call about a group of texts to a {@link GroupReduction}, and passes any other on. */
+/**
+ * Gives a call about a group of texts, or one with {@code on_overflow}, to a {@link
+ * GroupReduction}, and passes any other on.
+ */
 final class GroupPages<R> implements CallPages<R> {
   private final SiteCaller site;
   private final Listener<R> listener;
@@ -35,10 +38,10 @@ final class GroupPages<R> implements CallPages<R> {
       KeyMaker keys = site.keys(arguments);
       if (arguments.getFirst() instanceof Slice text) {
         return keys.question.splits()
-            ? reduce(row, List.of(text.toStringUtf8()), keys.options, key)
+            ? reduce(row, List.of(text.toStringUtf8()), keys, key)
             : plain.add(row, arguments, key);
       }
-      return reduce(row, (List<?>) arguments.getFirst(), keys.options, key);
+      return reduce(row, (List<?>) arguments.getFirst(), keys, key);
     } catch (SqlException e) {
       listener.failed(e);
       return OpenCall.ENDED;
@@ -50,12 +53,15 @@ final class GroupPages<R> implements CallPages<R> {
     plain.send();
   }
 
-  private OpenCall reduce(R row, List<?> group, List<Object> options, RowKey key) {
+  private OpenCall reduce(R row, List<?> group, KeyMaker keys, RowKey key) {
     CompletableFuture<Answer> result =
         GroupReduction.start(
             group,
+            keys.question.function(),
+            keys.overflow,
+            site::shortened,
             part -> {
-              List<Object> arguments = new ArrayList<>(options);
+              List<Object> arguments = new ArrayList<>(keys.options);
               arguments.addFirst(part);
               return SingleCall.send(parts, arguments, key);
             });

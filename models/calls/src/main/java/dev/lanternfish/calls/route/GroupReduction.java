@@ -4,6 +4,8 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.Chunking;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Overflow;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import java.util.ArrayList;
@@ -18,7 +20,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Reduces a group for ai_agg: neighbouring texts are joined into chunks that fit a small context,
  * and the chunks' answers are reduced in the same way until one is left. Every level keeps the
- * order of the texts, and is asked for all at once.
+ * order of the texts, and is asked for all at once. One text with an {@link Overflow} is a group of
+ * one. If the function rewrites it, its parts' answers are only put together.
  */
 final class GroupReduction {
   private static final int MOST_LEVELS = 32;
@@ -27,18 +30,37 @@ final class GroupReduction {
   private final CompletableFuture<Answer> result = new CompletableFuture<>();
   private final Set<CompletableFuture<Answer>> open = ConcurrentHashMap.newKeySet();
 
-  private GroupReduction(Function<Slice, CompletableFuture<Answer>> ask) {
+  private final ModelFunction function;
+  private final Overflow overflow;
+  private final Runnable onShortened;
+  private volatile boolean wasShortened;
+
+  private GroupReduction(
+      ModelFunction function,
+      Overflow overflow,
+      Runnable onShortened,
+      Function<Slice, CompletableFuture<Answer>> ask) {
+    this.function = function;
+    this.overflow = overflow;
+    this.onShortened = onShortened;
     this.ask = ask;
   }
 
-  /** A NULL among the texts stands for a part of a large group, whose own reduction failed. */
+  /**
+   * @param texts a NULL stands for a part of a large group, whose own reduction failed
+   * @param onShortened runs before it gives an answer for which a text's middle was dropped
+   */
   static CompletableFuture<Answer> start(
-      List<?> texts, Function<Slice, CompletableFuture<Answer>> ask) {
+      List<?> texts,
+      ModelFunction function,
+      Overflow overflow,
+      Runnable onShortened,
+      Function<Slice, CompletableFuture<Answer>> ask) {
     if (texts.stream().anyMatch(Objects::isNull)) {
       return completedFuture(
           new Answer.RowFailure(Answer.Reason.INVALID_INPUT, "a part of the group has no answer"));
     }
-    GroupReduction reduction = new GroupReduction(ask);
+    GroupReduction reduction = new GroupReduction(function, overflow, onShortened, ask);
     reduction.result.whenComplete((_, _) -> reduction.open.forEach(each -> each.cancel(false)));
     reduction.reduce(texts.stream().map(String.class::cast).toList(), 1);
     return reduction.result;
@@ -50,6 +72,9 @@ final class GroupReduction {
         .thenAccept(
             partials -> {
               if (partials.size() == 1) {
+                if (wasShortened) {
+                  onShortened.run();
+                }
                 result.complete(new Answer.Value(partials.getFirst()));
               } else if (level == MOST_LEVELS) {
                 result.complete(
@@ -57,7 +82,7 @@ final class GroupReduction {
                         Answer.Reason.INPUT_TOO_LONG,
                         "the model's context cannot hold two of its answers"));
               } else {
-                reduce(partials, level + 1);
+                reduce(partials.stream().map(String.class::cast).toList(), level + 1);
               }
             })
         .whenComplete((_, error) -> failOn(error));
@@ -78,14 +103,14 @@ final class GroupReduction {
   }
 
   /** In the chunks' order. One that had to be halved has several. */
-  private CompletableFuture<List<String>> answers(List<List<String>> chunks) {
-    List<CompletableFuture<List<String>>> parts = chunks.stream().map(this::answer).toList();
+  private CompletableFuture<List<Object>> answers(List<List<String>> chunks) {
+    List<CompletableFuture<List<Object>>> parts = chunks.stream().map(this::answer).toList();
     return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
         .thenApply(_ -> parts.stream().flatMap(part -> part.join().stream()).toList());
   }
 
   /** Never completes once the group has its result, which can then only be a failure. */
-  private CompletableFuture<List<String>> answer(List<String> chunk) {
+  private CompletableFuture<List<Object>> answer(List<String> chunk) {
     if (result.isDone()) {
       return new CompletableFuture<>();
     }
@@ -100,19 +125,43 @@ final class GroupReduction {
             answer -> {
               open.remove(asked);
               if (answer instanceof Answer.Value(Object partial)) {
-                return completedFuture(List.of((String) partial));
+                return completedFuture(List.of(partial));
               }
               if (answer instanceof Answer.RowFailure failure
                   && Chunking.halvingMayHelp(failure.reason())
                   && (chunk.size() > 1 || Chunking.canBeHalved(chunk.getFirst()))) {
-                return answers(halves(chunk));
+                return answersToLess(chunk);
               }
               result.complete(answer);
-              return new CompletableFuture<List<String>>();
+              return new CompletableFuture<List<Object>>();
             })
         .whenComplete((_, error) -> failOn(error));
   }
 
+  private CompletableFuture<List<Object>> answersToLess(List<String> chunk) {
+    if (chunk.size() == 1 && overflow == Overflow.KEEP_ENDS) {
+      wasShortened = true;
+      return answer(List.of(Overflow.ends(chunk.getFirst())));
+    }
+    if (!function.rewritesItsText()) {
+      return answers(halves(chunk));
+    }
+    List<String> halves = Overflow.halves(chunk.getFirst());
+    return rewritten(halves.getFirst())
+        .thenCombine(rewritten(halves.getLast()), (first, second) -> List.of(first + second));
+  }
+
+  /** A model would drop the spaces and line ends around a part, so those are not sent. */
+  private CompletableFuture<String> rewritten(String part) {
+    if (part.isBlank()) {
+      return completedFuture(part);
+    }
+    String before = part.substring(0, part.length() - part.stripLeading().length());
+    String after = part.substring(part.stripTrailing().length());
+    return answer(List.of(part.strip())).thenApply(only -> before + only.getFirst() + after);
+  }
+
+  /** The halves of a text are part of stored answers' keys, so they stay where they were. */
   private static List<List<String>> halves(List<String> chunk) {
     int size = chunk.size();
     if (size > 1) {

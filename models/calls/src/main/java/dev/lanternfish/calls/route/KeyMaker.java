@@ -9,6 +9,7 @@ import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.Agreement;
 import dev.lanternfish.core.model.AnswerIdentity;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Overflow;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.model.RowKey;
 import dev.lanternfish.core.statement.StatementContext;
@@ -34,6 +35,7 @@ final class KeyMaker {
 
   final List<Object> options;
   final Question question;
+  final Overflow overflow;
   private final byte[] digest;
   private final boolean random;
 
@@ -46,6 +48,7 @@ final class KeyMaker {
   KeyMaker(StatementContext statement, CallSite site, List<Object> options) {
     this.options = options;
     question = site.function().question(options);
+    overflow = question.splits() ? Overflow.of(site.function(), options) : Overflow.ERROR;
     random = site.isRandom();
     namespace = CacheNamespace.of(site.model());
     salt = CacheNamespace.salt(site.model());

@@ -160,6 +160,11 @@ final class SiteCaller implements Lane.Client {
   }
 
   /** Any thread. */
+  void shortened() {
+    services.loop().execute(() -> liveTally().shortened());
+  }
+
+  /** Any thread. */
   long unsent() {
     return Math.max(0, asked.get() - underWay.get());
   }

@@ -42,6 +42,7 @@ public final class SiteTally {
   private double cost;
   private int packsCutTo;
   private long proxyAnswers;
+  private long shortenedRows;
   private final Set<String> gatewaysDown = new HashSet<>();
   private long[] answersByLatency = {};
   private long usualMillis;
@@ -74,6 +75,10 @@ public final class SiteTally {
 
   public void answeredByProxy(int rows) {
     proxyAnswers += rows;
+  }
+
+  public void shortened() {
+    shortenedRows++;
   }
 
   public void watch(Supplier<Health> health) {
@@ -243,6 +248,7 @@ public final class SiteTally {
             cost,
             packsCutTo,
             proxyAnswers,
+            shortenedRows,
             gatewaysDown);
     return new Reports.Site(
         site.id(),

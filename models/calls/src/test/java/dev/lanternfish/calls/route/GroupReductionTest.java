@@ -3,6 +3,8 @@ package dev.lanternfish.calls.route;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.ModelFunction;
+import dev.lanternfish.core.model.Overflow;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -19,6 +21,9 @@ class GroupReductionTest {
   private CompletableFuture<Answer> start(int count) {
     return GroupReduction.start(
         IntStream.range(0, count).mapToObj(i -> (count - i) + "," + " ".repeat(1000)).toList(),
+        ModelFunction.AGGREGATE,
+        Overflow.ERROR,
+        () -> {},
         text -> {
           open.add(new Asked(text.toStringUtf8(), new CompletableFuture<>()));
           return open.getLast().answer;

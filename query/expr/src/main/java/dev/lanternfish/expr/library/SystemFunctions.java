@@ -55,7 +55,9 @@ final class SystemFunctions {
     library.add("text_hash(text) bigint", row -> XxHash64.hash(row.utf8(0)));
     library.add("row_digest(any?...) bytea", SystemFunctions::digest).seesNulls();
     library.add("text_digests(bigint, text?...) bytea", SystemFunctions::textDigests).seesNulls();
-    library.add("text_digest_at(bytea, bigint) bytea", row -> Slices.wrappedBuffer(row.bytes(0), row.integer(1) * DIGEST_BYTES, DIGEST_BYTES));
+    library.add(
+        "text_digest_at(bytea, bigint) bytea",
+        row -> Slices.wrappedBuffer(row.bytes(0), row.integer(1) * DIGEST_BYTES, DIGEST_BYTES));
     library.add("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString()).volatileResult();
 
     library.add("pg_size_pretty(bigint) text", row -> prettySize(row.whole(0)));

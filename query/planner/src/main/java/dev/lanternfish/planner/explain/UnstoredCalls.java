@@ -1,6 +1,5 @@
 package dev.lanternfish.planner.explain;
 
-import java.util.function.IntUnaryOperator;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Assignment;
@@ -10,7 +9,6 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.Phase;
 import dev.lanternfish.planner.PlannedQuery;
-import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowOrigins;
 import dev.lanternfish.planner.algebra.SharedQueries;
@@ -22,6 +20,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.Function;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -43,7 +42,8 @@ public final class UnstoredCalls {
   /** For the written number of the first of some equal calls, the site that pays for them. */
   private final Map<Integer, Integer> payers = new HashMap<>();
 
-  private UnstoredCalls(PlannedQuery plan, IntUnaryOperator firstAlike, Function<PlannedQuery, Long> count) {
+  private UnstoredCalls(
+      PlannedQuery plan, IntUnaryOperator firstAlike, Function<PlannedQuery, Long> count) {
     this.firstAlike = firstAlike;
     this.plan = plan;
     this.count = count;
@@ -57,7 +57,8 @@ public final class UnstoredCalls {
    * @param count runs a query of one number, and buys nothing for it
    * @return by the id of each site that it could count
    */
-  public static Map<Integer, Double> of(PlannedQuery plan, IntUnaryOperator firstAlike, Function<PlannedQuery, Long> count) {
+  public static Map<Integer, Double> of(
+      PlannedQuery plan, IntUnaryOperator firstAlike, Function<PlannedQuery, Long> count) {
     var calls = new UnstoredCalls(plan, firstAlike, count);
     List<Rel> nodes = SharedQueries.nodes(plan.after(Phase.PACE).rel());
     List<Rel.Calls> asking =
@@ -75,7 +76,8 @@ public final class UnstoredCalls {
   private static boolean canCount(Rel.Calls node) {
     return !node.isStopped()
         && Rels.free(node).isEmpty()
-        && callsOf(node).allMatch(call -> call.site().agreement() == null && !call.site().attachments());
+        && callsOf(node)
+            .allMatch(call -> call.site().agreement() == null && !call.site().attachments());
   }
 
   private static Stream<Rel.CallValue> callsOf(Rel.Calls node) {
@@ -137,7 +139,10 @@ public final class UnstoredCalls {
     for (Rel node : nodes) {
       switch (node) {
         case Rel.Calls calls ->
-            calls.steps().stream().map(Rel.CallStep::keep).filter(Objects::nonNull).forEach(deciding::add);
+            calls.steps().stream()
+                .map(Rel.CallStep::keep)
+                .filter(Objects::nonNull)
+                .forEach(deciding::add);
         case Rel.Compute compute ->
             compute.assignments().stream()
                 .filter(one -> Terms.variables(deciding).contains(one.variable()))
@@ -153,7 +158,8 @@ public final class UnstoredCalls {
         .map(this::payerOf)
         .filter(site -> site != payerOf(call))
         .mapToDouble(
-            site -> missing.getOrDefault(site, 0.0) / Math.max(1, estimated.getOrDefault(site, 0.0)))
+            site ->
+                missing.getOrDefault(site, 0.0) / Math.max(1, estimated.getOrDefault(site, 0.0)))
         .map(share -> Math.min(1, share))
         .max()
         .orElse(0);

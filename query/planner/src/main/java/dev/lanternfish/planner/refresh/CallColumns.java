@@ -187,7 +187,8 @@ public final class CallColumns {
                 && !Terms.anyPart(
                     value,
                     part ->
-                        part instanceof Term.ModelAnswer call && changed.contains(call.written()))));
+                        part instanceof Term.ModelAnswer call
+                            && changed.contains(call.written()))));
   }
 
   /** Takes out of a relation all that lets an answer decide about its rows. */

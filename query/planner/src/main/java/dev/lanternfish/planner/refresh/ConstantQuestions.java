@@ -99,7 +99,8 @@ public final class ConstantQuestions {
     }
     List<Assignment> named = values.stream().map(value -> Assignment.of("value", value)).toList();
     return Optional.of(
-        new Query(Rels.compute(row, named), named.stream().<Term>map(Assignment::variable).toList()));
+        new Query(
+            Rels.compute(row, named), named.stream().<Term>map(Assignment::variable).toList()));
   }
 
   private Term resolve(Term term) {

@@ -1,6 +1,5 @@
 package dev.lanternfish.planner.refresh;
 
-import java.util.Objects;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
@@ -14,6 +13,7 @@ import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package dev.lanternfish.planner.refresh;
 
-import java.util.HashMap;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
@@ -15,6 +14,7 @@ import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -40,7 +40,10 @@ public final class KeptTable {
    */
   public void leaveOut(Rel picked, int place) {
     var texts = new Variable("texts", SqlType.BYTEA);
-    add(withTexts(Rels.copy(picked, new HashMap<>()), texts), digestAt(texts, place), Terms.nullOf(type));
+    add(
+        withTexts(Rels.copy(picked, new HashMap<>()), texts),
+        digestAt(texts, place),
+        Terms.nullOf(type));
   }
 
   private static Rel withTexts(Rel rows, Variable texts) {
@@ -89,8 +92,7 @@ public final class KeptTable {
   }
 
   private static Term digestAt(Term digests, int place) {
-    return new Term.Call("text_digest_at", List.of(digests, Terms.bigint(place)),
-        SqlType.BYTEA);
+    return new Term.Call("text_digest_at", List.of(digests, Terms.bigint(place)), SqlType.BYTEA);
   }
 
   /**

@@ -24,7 +24,7 @@ public final class UnchangedRows {
   /** Rows with the digest of their columns, and their number among those that have it. */
   private record Numbered(Rel rows, Term digest, Term number) {
     static Numbered of(ViewRows stored, Rel rows, List<Integer> compared) {
- List<Term> values = compared.stream().map(stored::column).toList();
+      List<Term> values = compared.stream().map(stored::column).toList();
       Assignment digest =
           Assignment.of("digest", new Term.Call("row_digest", values, SqlType.BYTEA));
       var number = new Variable("number", SqlType.BIGINT);
@@ -49,7 +49,11 @@ public final class UnchangedRows {
    * @param fresh a version of the view that has only the new rows
    * @param compared the positions of the columns that both kinds of rows have
    */
-  public static Query pairs(ScanSource before, Function<ViewRows, Rel> removed, ScanSource fresh, List<Integer> compared) {
+  public static Query pairs(
+      ScanSource before,
+      Function<ViewRows, Rel> removed,
+      ScanSource fresh,
+      List<Integer> compared) {
     var stored = new ViewRows(before);
     var added = new ViewRows(fresh);
     Numbered old = Numbered.of(stored, removed.apply(stored), compared);
@@ -96,7 +100,10 @@ public final class UnchangedRows {
         ImmutableList.<Term>builder()
             .addAll(added.shown())
             .addAll(paired.variables().subList(2, 4))
-            .add(added.column(Scan.TRACE_FILE), added.column(Scan.TRACE_NUMBER), added.column(Scan.TEXT_DIGESTS))
+            .add(
+                added.column(Scan.TRACE_FILE),
+                added.column(Scan.TRACE_NUMBER),
+                added.column(Scan.TEXT_DIGESTS))
             .build());
   }
 

@@ -54,6 +54,8 @@ final class CallBinder {
       Map.of(
           "make_interval",
           List.of("years", "months", "weeks", "days", "hours", "mins", "secs"),
+          "ai_chunks",
+          List.of("text", "tokens", "overlap"),
           "jsonb_set",
           List.of("jsonb_in", "path", "replacement", "create_if_missing"),
           "jsonb_insert",
@@ -218,7 +220,8 @@ final class CallBinder {
   }
 
   /**
-   * The arguments in their order. Only {@code make_interval} may leave out some that have names.
+   * The arguments in their order. Only {@code make_interval} and {@code ai_chunks} may leave out
+   * some that have names, which are then 0.
    */
   static List<Expression> positional(Call call) {
     if (call.named().isEmpty()) {
@@ -236,7 +239,8 @@ final class CallBinder {
             .skip(call.arguments().size())
             .toList();
     if (!remaining.containsAll(call.named().keySet())
-        || (remaining.size() > call.named().size() && !call.name().equals("make_interval"))) {
+        || (remaining.size() > call.named().size()
+            && !call.name().matches("make_interval|ai_chunks"))) {
       throw new SqlException(
           SqlState.UNDEFINED_FUNCTION,
           "function %s with arguments named %s does not exist"

@@ -8,7 +8,8 @@ import java.util.Optional;
 import java.util.function.Supplier;
 
 /** CREATE and REFRESH MATERIALIZED VIEW. */
-record MaterializedViewParser(Tokens tokens, ExpressionParser expressions, Supplier<DataStatement.Query> query) {
+record MaterializedViewParser(
+    Tokens tokens, ExpressionParser expressions, Supplier<DataStatement.Query> query) {
   Optional<DataStatement> statement() {
     Token first = tokens.peek();
     if (tokens.accept("refresh")) {
@@ -39,7 +40,14 @@ record MaterializedViewParser(Tokens tokens, ExpressionParser expressions, Suppl
     boolean withData = withData();
     return Optional.of(
         new DataStatement.CreateMaterializedView(
-            tokens.textFrom(first), name, orReplace, ifNotExists, columnNames, options, source, withData));
+            tokens.textFrom(first),
+            name,
+            orReplace,
+            ifNotExists,
+            columnNames,
+            options,
+            source,
+            withData));
   }
 
   /** Reads a condition, and gives the query for the view's rows that pass it. */

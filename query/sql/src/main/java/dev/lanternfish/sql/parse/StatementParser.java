@@ -154,7 +154,9 @@ public final class StatementParser {
         .or(() -> new TransactionParser(tokens).statement())
         .or(() -> new SessionParser(tokens, this::query).statement())
         .or(() -> new CopyParser(tokens, this::query).statement())
-        .or(() -> new MaterializedViewParser(tokens, queries.expressions(), this::query).statement())
+        .or(
+            () ->
+                new MaterializedViewParser(tokens, queries.expressions(), this::query).statement())
         .or(() -> new FunctionParser(tokens, queries.expressions(), this::query).statement())
         .or(this::job)
         .or(this::explain)
@@ -221,7 +223,8 @@ public final class StatementParser {
   }
 
   private DataStatement dataOrCreateTableAs(String after) {
-    Optional<DataStatement> view = new MaterializedViewParser(tokens, queries.expressions(), this::query).statement();
+    Optional<DataStatement> view =
+        new MaterializedViewParser(tokens, queries.expressions(), this::query).statement();
     if (view.isPresent()) {
       return view.get();
     }

@@ -1,11 +1,11 @@
 package dev.lanternfish.sql.statement;
 
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.sql.syntax.Change;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.sql.syntax.QueryExpression;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** A statement that the binder turns into relational algebra. Only the binder reads its tree. */
 public sealed interface DataStatement extends Statement {
@@ -65,6 +65,10 @@ public sealed interface DataStatement extends Statement {
    * @param picked the view's rows that pass EXCEPT WHERE, if that is given
    */
   record Refresh(
-      String sql, QualifiedName name, boolean withData, boolean keepsAnswers, @Nullable Query picked)
+      String sql,
+      QualifiedName name,
+      boolean withData,
+      boolean keepsAnswers,
+      @Nullable Query picked)
       implements Materializing {}
 }

@@ -236,7 +236,11 @@ public record Progress(
 
   /** What the user should know once the statement has ended. */
   public List<Notice> remarks() {
-    return Streams.concat(nullNotice().stream(), packingNotice().stream(), gatewayNotices())
+    return Streams.concat(
+            nullNotice().stream(),
+            packingNotice().stream(),
+            overflowNotice().stream(),
+            gatewayNotices())
         .toList();
   }
 
@@ -257,6 +261,16 @@ public record Progress(
         : Optional.of(
             Notice.of(
                 "the model's packed answers differed from those to single rows, so " + remedy));
+  }
+
+  private Optional<Notice> overflowNotice() {
+    long rows = calls.shortenedRows();
+    return rows == 0
+        ? Optional.empty()
+        : Optional.of(
+            Notice.of(
+                "%d %s shortened, since the model found the text too long: on_overflow dropped its middle"
+                    .formatted(rows, rows == 1 ? "row was" : "rows were")));
   }
 
   private Optional<Notice> nullNotice() {

@@ -38,7 +38,11 @@ public final class Dependents {
         .filter(
             entry ->
                 entry.query().orElse(null) instanceof RelationEntry.View view
-                    && (argument.matcher(view.sql()).find() || entry.materialized().filter(its -> its.keepsAnswersOf(model)).isPresent()))
+                    && (argument.matcher(view.sql()).find()
+                        || entry
+                            .materialized()
+                            .filter(its -> its.keepsAnswersOf(model))
+                            .isPresent()))
         .toList();
   }
 

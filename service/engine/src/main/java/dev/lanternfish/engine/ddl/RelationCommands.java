@@ -1,8 +1,5 @@
 package dev.lanternfish.engine.ddl;
 
-import dev.lanternfish.tables.TableName;
-import dev.lanternfish.tables.ConflictException;
-import dev.lanternfish.catalog.Provenance;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -14,6 +11,7 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.DefaultPrivileges;
 import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.Provenance;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.RoleEntry;
@@ -32,7 +30,9 @@ import dev.lanternfish.sql.statement.SchemaStatement;
 import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.sql.statement.TableElement;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Table;
+import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.schema.IcebergTypes;
 import java.util.ArrayList;
 import java.util.HashMap;

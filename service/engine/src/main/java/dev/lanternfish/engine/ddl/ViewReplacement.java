@@ -67,7 +67,8 @@ public record ViewReplacement(StatementScope scope, RelationEntry old) {
       int earlier = names(before).indexOf(after.get(i).name());
       String id = ids.get(i);
       if (earlier >= 0 && !id.equals(firstIds.get(earlier))) {
-        scope.change(catalog -> ColumnRule.noteNewId(catalog, old.oid(), firstIds.get(earlier), id));
+        scope.change(
+            catalog -> ColumnRule.noteNewId(catalog, old.oid(), firstIds.get(earlier), id));
       }
     }
   }
@@ -78,7 +79,8 @@ public record ViewReplacement(StatementScope scope, RelationEntry old) {
           SqlState.INVALID_OBJECT_DEFINITION, "view \"" + old.name() + "\" would read itself");
     }
     for (RelationEntry reader : catalog.list(Keyspace.RELATIONS)) {
-      for (Dependency use : reader.query().map(RelationEntry.View::dependencies).orElse(List.of())) {
+      for (Dependency use :
+          reader.query().map(RelationEntry.View::dependencies).orElse(List.of())) {
         if (!use.target().equals(old.qualifiedName())) {
           continue;
         }

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.engine.write.MaterializedViews;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Ticker;
@@ -27,6 +26,7 @@ import dev.lanternfish.engine.query.AdvancePurchase;
 import dev.lanternfish.engine.query.ResolvedNameLog;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.write.MaterializedViews;
 import dev.lanternfish.engine.write.Recheck;
 import dev.lanternfish.engine.write.Writes;
 import dev.lanternfish.net.PeerLostException;

@@ -110,7 +110,10 @@ final class TargetRaces {
       Table seen = find(last, name).orElseThrow(() -> JobSnapshots.changed(name));
       Table now =
           find(newest, name)
-              .filter(table -> !isTarget(name) || (table.continues(seen) && !wasReplaced(name, last, newest)))
+              .filter(
+                  table ->
+                      !isTarget(name)
+                          || (table.continues(seen) && !wasReplaced(name, last, newest)))
               .orElseThrow(() -> JobSnapshots.changed(name));
       // A refresh that wrote no file has changed only the view's entry.
       return !now.hasContentOf(seen)

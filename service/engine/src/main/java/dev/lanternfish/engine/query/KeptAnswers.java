@@ -19,7 +19,6 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.refresh.KeptCalls;
 import dev.lanternfish.planner.refresh.KeptTable;

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import java.util.stream.IntStream;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
@@ -13,6 +12,7 @@ import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Gives each row that a refresh computes again, with the same values, the identity that it had.

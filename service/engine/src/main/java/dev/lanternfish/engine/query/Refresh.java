@@ -1,9 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import java.util.function.Function;
-import dev.lanternfish.tables.iceberg.RowIdentity;
-import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.core.model.CallStats;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -14,6 +10,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
@@ -21,6 +18,7 @@ import dev.lanternfish.engine.prepare.ViewDecisions;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.RecallSite;
@@ -37,6 +35,7 @@ import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.backup.Totals;
+import dev.lanternfish.tables.iceberg.RowIdentity;
 import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,6 +44,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -116,10 +116,17 @@ public final class Refresh implements Submitter, CarryOver {
     }
     ViewGeneration fresh = ViewGenerations.forNewAnswers(entry, ViewGenerations.Claimant.of(outer));
     return new Refresh(
-        outer, entry.withBody(new RelationEntry.Stored(view.withGeneration(fresh.id()))), fresh, null);
+        outer,
+        entry.withBody(new RelationEntry.Stored(view.withGeneration(fresh.id()))),
+        fresh,
+        null);
   }
 
-  private Refresh(StatementScope outer, RelationEntry entry, @Nullable ViewGeneration newAnswers, KeptAnswers.@Nullable Request keep) {
+  private Refresh(
+      StatementScope outer,
+      RelationEntry entry,
+      @Nullable ViewGeneration newAnswers,
+      KeptAnswers.@Nullable Request keep) {
     this.entry = entry;
     this.newAnswers = newAnswers;
     view =
@@ -176,7 +183,9 @@ public final class Refresh implements Submitter, CarryOver {
     byRows =
         Suppliers.memoize(
             () ->
-                mustKeepItsFiles() ? Optional.empty() : RowRefresh.of(scope, table, query, hiddenColumns(), kept::holds));
+                mustKeepItsFiles()
+                    ? Optional.empty()
+                    : RowRefresh.of(scope, table, query, hiddenColumns(), kept::holds));
     lineageWithoutKeys =
         Suppliers.memoize(
             () ->
@@ -389,7 +398,9 @@ public final class Refresh implements Submitter, CarryOver {
     Function<PlannedQuery, Map<Integer, Double>> countMissing =
         view.asker() == null
             ? _ -> Map.of()
-            : part -> new StoredAnswers(scope, new Executions(scope)).countMissing(part, kept::firstAlike);
+            : part ->
+                new StoredAnswers(scope, new Executions(scope))
+                    .countMissing(part, kept::firstAlike);
     Optional<String> lineage = lineageOf(plan.plan()).filter(_ -> RecallSite.of(plan).isEmpty());
     RowRefresh rows = byRows.get().orElse(null);
     PlannedQuery priced = plan;

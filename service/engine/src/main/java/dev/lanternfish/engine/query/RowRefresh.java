@@ -1,8 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import java.util.stream.Stream;
-import dev.lanternfish.plan.ScanSource;
-import dev.lanternfish.core.type.Column;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -11,9 +8,11 @@ import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
@@ -40,6 +39,7 @@ import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * A refresh of a {@link TracedView}: it deletes the rows that are out of date, and adds those that
@@ -79,8 +79,13 @@ final class RowRefresh {
   private boolean metTimeWord;
 
   private RowRefresh(
-      StatementScope scope, Table table, WriteTarget target, TracedView view, PlannedQuery wholePlan, String lineage) {
- this.target = target;
+      StatementScope scope,
+      Table table,
+      WriteTarget target,
+      TracedView view,
+      PlannedQuery wholePlan,
+      String lineage) {
+    this.target = target;
     this.scope = scope;
     this.queries = new Queries(scope);
     this.table = table;
@@ -106,7 +111,10 @@ final class RowRefresh {
         ViewShapes.trace(
                 query,
                 scope.context(),
-                scan -> isKept.test(scan.source()) ? -1 : storage.splits(scan).stream().mapToLong(Split::rows).sum())
+                scan ->
+                    isKept.test(scan.source())
+                        ? -1
+                        : storage.splits(scan).stream().mapToLong(Split::rows).sum())
             .orElse(null);
     if (view == null) {
       return Optional.empty();
@@ -179,7 +187,9 @@ final class RowRefresh {
       }
       case TracedView.Preview.Groups(Query count) -> {
         long grown = (Long) requireNonNull(queries.collectAside(count).getFirst().getFirst());
-        yield wholePlan.pricedForGroups(grown + census.rowsLostSince(last.census)).withUnstoredCalls(countMissing.apply(wholePlan));
+        yield wholePlan
+            .pricedForGroups(grown + census.rowsLostSince(last.census))
+            .withUnstoredCalls(countMissing.apply(wholePlan));
       }
     };
   }
@@ -201,9 +211,7 @@ final class RowRefresh {
     kept = delta.isEmpty() ? AnswerCount.NONE : last.orElseThrow().answers;
 
     PlannedQuery plan =
-        delta
-            .map(found -> queries.plan(found.fresh(), target, Long.MAX_VALUE))
-            .orElse(wholePlan);
+        delta.map(found -> queries.plan(found.fresh(), target, Long.MAX_VALUE)).orElse(wholePlan);
     List<WrittenFile> written = queries.write(plan, Map.of());
     long lost =
         delta.isEmpty()

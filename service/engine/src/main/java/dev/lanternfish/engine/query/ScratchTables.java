@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import java.util.function.Supplier;
-import java.util.function.BiFunction;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.type.Column;
@@ -17,6 +15,8 @@ import io.airlift.slice.Slices;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

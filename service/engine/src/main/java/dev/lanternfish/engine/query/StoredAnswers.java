@@ -1,10 +1,7 @@
 package dev.lanternfish.engine.query;
 
-import java.util.function.IntUnaryOperator;
 import static java.util.Objects.requireNonNull;
-import dev.lanternfish.planner.explain.UnstoredCalls;
-import dev.lanternfish.planner.PlannedQuery;
-import dev.lanternfish.planner.RecallSite;
+
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
@@ -18,12 +15,16 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.planner.RecallSite;
 import dev.lanternfish.planner.explain.InputSample;
+import dev.lanternfish.planner.explain.UnstoredCalls;
 import io.trino.spi.Page;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /** For EXPLAIN, looks up a sample of a call site's inputs among the stored answers. */

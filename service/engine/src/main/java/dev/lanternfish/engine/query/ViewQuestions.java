@@ -67,7 +67,8 @@ final class ViewQuestions {
     var asBound = new CallColumns(bound);
     Map<Integer, Integer> numbers = numbersOfDraws(asBound);
     numbers.forEach((occurrence, number) -> occurrences.put(number, occurrence));
-    boolean isRenumbered = !numbers.entrySet().stream().allMatch(e -> e.getKey().equals(e.getValue()));
+    boolean isRenumbered =
+        !numbers.entrySet().stream().allMatch(e -> e.getKey().equals(e.getValue()));
     query = isRenumbered ? KeptCalls.renumber(bound, numbers) : bound;
     calls = isRenumbered ? new CallColumns(query) : asBound;
     constants =
@@ -84,7 +85,8 @@ final class ViewQuestions {
             .filter(Term.ModelAnswer::isRandom)
             .map(call -> describe(bound, List.of(call), "", null))
             .toList();
-    List<ViewQuestion> before = view.lastQuestions().stream().filter(q -> q.draw() != null).toList();
+    List<ViewQuestion> before =
+        view.lastQuestions().stream().filter(q -> q.draw() != null).toList();
     BiPredicate<ViewQuestion, ViewQuestion> sameText = (a, b) -> a.written().equals(b.written());
     BiPredicate<ViewQuestion, ViewQuestion> samePlace =
         (a, b) -> a.function() == b.function() && occurrence(a) == occurrence(b);
@@ -236,7 +238,8 @@ final class ViewQuestions {
     if (call.isRandom() || call.written() == 0) {
       return Optional.empty();
     }
-    return literalsOf(call).or(() -> constants.get().of(call.written()).flatMap(plan -> run(plan, call)));
+    return literalsOf(call)
+        .or(() -> constants.get().of(call.written()).flatMap(plan -> run(plan, call)));
   }
 
   private Optional<List<Expr.Constant>> literalsOf(Term.ModelAnswer call) {

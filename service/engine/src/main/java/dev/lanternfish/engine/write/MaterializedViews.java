@@ -1,30 +1,30 @@
 package dev.lanternfish.engine.write;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Set;
-import dev.lanternfish.planner.algebra.SharedQueries;
-import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.plan.logical.Rel;
-import dev.lanternfish.engine.query.Queries;
-import dev.lanternfish.engine.ddl.ViewReplacement;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.sql.BoundStatement;
-import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.catalog.ViewGeneration;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.ddl.RelationCommands;
 import dev.lanternfish.engine.ddl.ViewCommands;
+import dev.lanternfish.engine.ddl.ViewReplacement;
+import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.Refresh;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.engine.query.ViewGenerations;
+import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.statement.SchemaStatement.RelationKind;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Finds or creates the view that a statement refreshes. */
 public final class MaterializedViews {

@@ -149,7 +149,11 @@ public final class Writes {
   private String materialize(DataStatement.Materializing statement) {
     Optional<Long> rows =
         MaterializedViews.refreshOf(scope, statement)
-            .map(refresh -> refresh.run(statement.withData(), statement instanceof DataStatement.CreateMaterializedView));
+            .map(
+                refresh ->
+                    refresh.run(
+                        statement.withData(),
+                        statement instanceof DataStatement.CreateMaterializedView));
     rows.ifPresent(scope.tracked()::countRows);
     if (statement instanceof DataStatement.Refresh) {
       return "REFRESH MATERIALIZED VIEW";

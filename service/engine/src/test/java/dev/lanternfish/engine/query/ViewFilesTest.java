@@ -70,7 +70,8 @@ class ViewFilesTest {
     var query = new RelationEntry.View("SELECT 1", List.of(), List.of(), List.of());
     var view =
         new RelationEntry.Stored(
-            RelationEntry.Materialized.ofNew(query, claim(live, now), null).unfilled(current, RelationEntry.AnswerReuse.ALWAYS, null));
+            RelationEntry.Materialized.ofNew(query, claim(live, now), null)
+                .unfilled(current, RelationEntry.AnswerReuse.ALWAYS, null));
     Access access = Access.ownedBy("ana");
     Edit define =
         draft -> {

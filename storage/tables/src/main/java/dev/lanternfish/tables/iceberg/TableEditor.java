@@ -114,7 +114,9 @@ public final class TableEditor {
       if (after.iceberg().findField(field.sourceId()) == null) {
         throw new SqlException(
             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "the table is partitioned by column \"" + table.schema().findColumnName(field.sourceId()) + "\"");
+            "the table is partitioned by column \""
+                + table.schema().findColumnName(field.sourceId())
+                + "\"");
       }
       if (after.iceberg().findField(field.name()) instanceof NestedField namesake
           && !(field.transform().isIdentity() && namesake.fieldId() == field.sourceId())) {

@@ -24,8 +24,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Random histories of rows, labels, models and refreshes, against a plain model of what each text
- * was asked and what it keeps. Each refresh must give its rows, for exactly its calls, which EXPLAIN
- * must have foretold. The shared answers are cleared before each.
+ * was asked and what it keeps. Each refresh must give its rows, for exactly its calls, which
+ * EXPLAIN must have foretold. The shared answers are cleared before each.
  */
 @Timeout(300)
 class KeptAnswersTest {
@@ -154,18 +154,24 @@ class KeptAnswersTest {
   }
 
   private static String array(Question question) {
-    return question.labels.stream().sorted().map(Sql::literal).collect(joining(", ", "ARRAY[", "]"));
+    return question.labels.stream()
+        .sorted()
+        .map(Sql::literal)
+        .collect(joining(", ", "ARRAY[", "]"));
   }
 
   private void storeLabels(Question question) throws SQLException {
-    run("TRUNCATE topics; INSERT INTO topics SELECT unnest(%s) ORDER BY 1 DESC".formatted(array(question)));
+    run(
+        "TRUNCATE topics; INSERT INTO topics SELECT unnest(%s) ORDER BY 1 DESC"
+            .formatted(array(question)));
   }
 
   private void define(Shape shape, Question question, boolean fromTable) throws SQLException {
     storeLabels(question);
     String call =
         "ai_classify(body, %s, model => '%s')"
-            .formatted(fromTable ? "ARRAY(SELECT name FROM topics)" : array(question), question.model);
+            .formatted(
+                fromTable ? "ARRAY(SELECT name FROM topics)" : array(question), question.model);
     run(
         "CREATE OR REPLACE MATERIALIZED VIEW labelled AS %s WITH NO DATA"
             .formatted(shape.sql.replace("@", call)));
@@ -198,7 +204,11 @@ class KeptAnswersTest {
     List<Row> all = plainRows(question);
     Set<String> answered = asked.computeIfAbsent(question, _ -> new HashSet<>());
     long calls =
-        all.stream().map(Row::body).filter(text -> !kept.containsKey(text)).filter(answered::add).count();
+        all.stream()
+            .map(Row::body)
+            .filter(text -> !kept.containsKey(text))
+            .filter(answered::add)
+            .count();
     rows =
         all.stream()
             .map(row -> new Row(row.id, row.body, kept.getOrDefault(row.body, row.topic)))
@@ -211,14 +221,18 @@ class KeptAnswersTest {
     }
 
     long before = rig.calls();
-    String plan = sql.rows("EXPLAIN " + statement).stream().map(List::getFirst).collect(joining("\n"));
+    String plan =
+        sql.rows("EXPLAIN " + statement).stream().map(List::getFirst).collect(joining("\n"));
     run(asJob ? "SUBMIT JOB j AS %s; WAIT FOR JOB j; DROP JOB j".formatted(statement) : statement);
     String story = String.join(";\n", history) + "\n" + plan;
     assertThat(sql.rows("SELECT id, topic, source FROM labelled"))
         .as(story)
         .containsExactlyInAnyOrderElementsOf(
             rows.stream()
-                .map(row -> List.of("" + row.id, row.topic, kept.containsKey(row.body) ? "kept" : "model"))
+                .map(
+                    row ->
+                        List.of(
+                            "" + row.id, row.topic, kept.containsKey(row.body) ? "kept" : "model"))
                 .toList());
     assertThat(rig.calls() - before).as(story).isEqualTo(calls);
     if (!last.labels.isEmpty()) {

@@ -106,11 +106,14 @@ class ReplacedViewsTest {
       }
       List<String> ways =
           List.of(
-              "%s", "SUBMIT JOB j AS %s; WAIT FOR JOB j; DROP JOB j", "%s WITH NO DATA; " + REFRESH);
+              "%s",
+              "SUBMIT JOB j AS %s; WAIT FOR JOB j; DROP JOB j", "%s WITH NO DATA; " + REFRESH);
       assertThat(callsOf(ways.get(random.nextInt(ways.size())).formatted(REPLACE + query)))
           .as(query)
           .isEqualTo(calls);
-      assertThat(sql.rows("TABLE v")).as(query).containsExactlyInAnyOrderElementsOf(sql.rows(query));
+      assertThat(sql.rows("TABLE v"))
+          .as(query)
+          .containsExactlyInAnyOrderElementsOf(sql.rows(query));
       if (round == 0) {
         sql.run("CREATE VIEW above AS SELECT id FROM v");
         sql.run(
@@ -173,8 +176,10 @@ class ReplacedViewsTest {
         ALTER TABLE v ALTER body SET (models = 'warm')""");
     sql.run(REPLACE + "SELECT body::varchar(30), team FROM notes");
     assertFails("SELECT ai_summarize(body) FROM v", "42501");
-    assertThat(sql.rows("SELECT col_description('v'::regclass, 1)")).containsExactly(List.of("secret"));
-    try (var reader = new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "reader", "p"))) {
+    assertThat(sql.rows("SELECT col_description('v'::regclass, 1)"))
+        .containsExactly(List.of("secret"));
+    try (var reader =
+        new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "reader", "p"))) {
       assertThat(reader.rows("TABLE v")).hasSize(TEXTS);
       assertThatThrownBy(() -> reader.run(REPLACE + "SELECT 1 AS team"))
           .hasFieldOrPropertyWithValue("SQLState", "42501");
@@ -193,7 +198,8 @@ class ReplacedViewsTest {
     try {
       sql.run("SUBMIT JOB early AS " + REFRESH);
       sql.run(
-          REPLACE + "SELECT id, ai_summarize(body, instructions => 'Be brief.') AS gist FROM notes WITH NO DATA");
+          REPLACE
+              + "SELECT id, ai_summarize(body, instructions => 'Be brief.') AS gist FROM notes WITH NO DATA");
     } finally {
       cluster.gateway().configure(Map.of("stalled", false));
     }
@@ -212,8 +218,7 @@ class ReplacedViewsTest {
     try {
       sql.run("SUBMIT JOB slow AS " + REPLACE + query);
       sql.run("INSERT INTO notes VALUES (41, 1, 'new'); " + REFRESH);
-      assertThat(sql.rows("SELECT * FROM v WHERE id = 41"))
-          .containsExactly(List.of("41"));
+      assertThat(sql.rows("SELECT * FROM v WHERE id = 41")).containsExactly(List.of("41"));
     } finally {
       cluster.gateway().configure(Map.of("stalled", false));
     }
@@ -290,13 +295,17 @@ class ReplacedViewsTest {
     assertThat(sql.rows("TABLE v ORDER BY id")).isEqualTo(rows);
     sql.run("RESET max_model_calls; RESUME JOB j; WAIT FOR JOB j; DROP JOB j");
     assertThat(rig.calls() - before).isEqualTo(20);
-    assertThat(sql.rows("SELECT * FROM v WHERE id <= 20 ORDER BY id")).isEqualTo(rows.subList(0, 20));
+    assertThat(sql.rows("SELECT * FROM v WHERE id <= 20 ORDER BY id"))
+        .isEqualTo(rows.subList(0, 20));
 
     sql.run("DELETE FROM notes WHERE id > 2; INSERT INTO notes VALUES (41, 0, 'note 3')");
-    assertThat(sql.rows("EXPLAIN " + REFRESH).getFirst().getFirst()).contains("only new and changed rows");
+    assertThat(sql.rows("EXPLAIN " + REFRESH).getFirst().getFirst())
+        .contains("only new and changed rows");
     assertThat(callsOf(REFRESH)).isZero();
-    assertThat(sql.rows("SELECT topic FROM v WHERE id = 41")).containsExactly(rows.get(2).subList(1, 2));
-    try (PreparedStatement keep = sql.connection().prepareStatement(KEEP + " EXCEPT WHERE id = ?")) {
+    assertThat(sql.rows("SELECT topic FROM v WHERE id = 41"))
+        .containsExactly(rows.get(2).subList(1, 2));
+    try (PreparedStatement keep =
+        sql.connection().prepareStatement(KEEP + " EXCEPT WHERE id = ?")) {
       keep.setInt(1, 41);
       keep.execute();
     }
