@@ -167,6 +167,11 @@ public final class Behavior {
   double shareSwapped;
 
   @Option(
+      names = "--share-parts-missing",
+      description = "Share of a fused request's questions that its reply leaves out.")
+  double sharePartsMissing;
+
+  @Option(
       names = "--safe-pack-rows",
       description = "Packs of up to so many rows are never swapped.")
   int safePackRows = 1;

@@ -27,6 +27,11 @@ final class ChatContent {
     }
     checkArgument(
         schema.path("type").asText().equals("object"), "the schema's root must be an object");
+    if (schema.at("/properties/q1").has("description")
+        && schema.at("/properties/q2").has("description")) {
+      return Json.MAPPER.writeValueAsString(
+          fused(schema, question.addRow(text), question, behavior));
+    }
     JsonNode answer =
         schema.at("/properties/answers/items/properties").has("id") && text.startsWith("{")
             ? packed(schema, text, question, behavior)
@@ -34,6 +39,20 @@ final class ChatContent {
     return question.markers.contains(Marker.OFFSCHEMAROW)
         ? "{\"answer\":17.5}"
         : Json.MAPPER.writeValueAsString(answer);
+  }
+
+  /** Each question gets the answer that it would get alone. */
+  private static JsonNode fused(
+      JsonNode schema, Answers answers, Question question, Behavior behavior) {
+    ObjectNode reply = NODES.objectNode();
+    for (var part : schema.path("properties").properties()) {
+      if (question.markers.contains(Marker.OFFSCHEMAROW) && !admits(part.getValue(), "string")) {
+        reply.putObject(part.getKey()).put("answer", 17.5);
+      } else if (!ModelService.happens(behavior.sharePartsMissing)) {
+        reply.set(part.getKey(), fill(part.getValue(), "A", answers, behavior));
+      }
+    }
+    return reply;
   }
 
   private static JsonNode packed(JsonNode schema, String text, Question question, Behavior behavior)

@@ -14,6 +14,7 @@ import dev.lanternfish.planner.calls.Demand;
 import dev.lanternfish.planner.calls.EmbedSearchTextOnce;
 import dev.lanternfish.planner.calls.LiftCalls;
 import dev.lanternfish.planner.calls.MarkCopiedCalls;
+import dev.lanternfish.planner.calls.MarkFusedCalls;
 import dev.lanternfish.planner.calls.MatchTestedRandomAnswers;
 import dev.lanternfish.planner.calls.NameTestedRandomAnswers;
 import dev.lanternfish.planner.calls.PaceCalls;
@@ -262,6 +263,7 @@ record Pipeline(
     return List.of(
         withDemand("PaceCalls", new PaceCalls(estimator)::apply),
         whole("MarkCopiedCalls", MarkCopiedCalls::apply),
+        whole("MarkFusedCalls", MarkFusedCalls::apply),
         whole("EarlierKeys", rel -> earlierKeys == null ? rel : earlierKeys.addTo(rel)));
   }
 

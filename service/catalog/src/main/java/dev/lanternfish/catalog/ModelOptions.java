@@ -41,18 +41,23 @@ final class ModelOptions {
           "thought_end",
           "vouch_for",
           "served_as",
+          "fuse_questions",
           "reuse_answers");
 
   private ModelOptions() {}
 
   /**
-   * These options are off by default. Only the first has a measured gain, or a journal entry.
+   * These options are off by default. Only the first two have a measured gain, or a journal entry.
    *
    * <ul>
    *   <li>{@code pack_rows} gives up to that many times the rows on a quota of requests. With 16,
    *       and a proxy, a job made 0.025 calls a row. It is off, since a model can swap the answers
    *       in a pack. Turn it on for short texts where requests are the limit. See
    *       journal/checked-packing.md and docs/internals/benchmarks.md.
+   *   <li>{@code fuse_questions} bills a text once for all that a row asks about it. Five questions
+   *       on 4 kB took a fifth of the requests, and a quarter of the input tokens. It is off, since
+   *       a model may answer differently when asked several things. Turn it on for long texts,
+   *       after comparing its answers on a sample. See journal/fused-questions.md.
    *   <li>{@code fallback_gateway} keeps work going in an outage. It is off, since it needs a
    *       second gateway that serves the same model. Set it where there is one.
    *   <li>{@code share_answers}, as a role or {@code 'all'}, lets users pay once for the same
@@ -105,7 +110,9 @@ final class ModelOptions {
             entry.cacheGeneration(),
             null,
             entry.origin(),
-            entry.lifetime() instanceof AnswerLifetime changed ? changed.usableSinceMillis() : 0);
+            entry.lifetime() instanceof AnswerLifetime changed ? changed.usableSinceMillis() : 0,
+            given.optional("fuse_questions", Quantities::flag).orElse(false),
+            false);
     given.rejectUnknown();
     for (String option : CHAT_ONLY) {
       if (kind != Model.Kind.CHAT && entry.options().containsKey(option)) {
@@ -116,8 +123,24 @@ final class ModelOptions {
                 + (kind == Model.Kind.EMBEDDING ? "an embedding model" : "a transcription model"));
       }
     }
+    checkFusing(model);
     model.pool().routes().forEach(route -> checkApi(model, route.gateway()));
     return model;
+  }
+
+  private static void checkFusing(Model model) {
+    if (!model.fuseQuestions()) {
+      return;
+    }
+    if (model.packRows() > 1) {
+      throw SqlException.unsupported("fuse_questions with pack_rows");
+    }
+    if (!model.reuseAnswers()) {
+      throw SqlException.unsupported("fuse_questions with random answers");
+    }
+    if (model.structuredOutput() == Model.StructuredOutput.PROMPT) {
+      throw SqlException.unsupported("fuse_questions with structured_output = 'prompt'");
+    }
   }
 
   private static void checkApi(Model model, Gateway gateway) {

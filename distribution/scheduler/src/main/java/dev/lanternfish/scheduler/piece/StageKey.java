@@ -120,7 +120,9 @@ public final class StageKey {
 
   private static Object identity(Model model) {
     return Arrays.asList(
-        model.pool().baseName(),
+        model.pool().baseName()
+            + (model.fuseQuestions() ? "\nfused" : "")
+            + (model.logprobs() ? "\nlogprobs" : ""),
         model.temperature(),
         model.parameters(),
         model.packRows(),

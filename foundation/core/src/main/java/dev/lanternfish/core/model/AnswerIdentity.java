@@ -37,6 +37,12 @@ public final class AnswerIdentity {
     if (model.packRows() > 1 && model.packRows() != model.origin().packRows()) {
       parts.add(model.packRows());
     }
+    if (model.fuseQuestions()) {
+      parts.add("fused");
+    }
+    if (model.logprobs()) {
+      parts.add("logprobs");
+    }
     return Json.write(parts);
   }
 

@@ -44,12 +44,28 @@ public sealed interface AnswerShape {
   }
 
   /** What a chat model writes. */
-  sealed interface Written extends AnswerShape {
+  sealed interface Written extends AnswerShape
+      permits Text, YesNo, Label, LabelSet, Fields, Score, Document, FusedQuestions {
     /** The JSON schema of one answer. */
     ObjectNode schema();
 
     /** One answer as an instruction shows it. */
     String sketch();
+
+    /** A reply is an object, so any other answer is its field {@code answer}. */
+    default boolean isWrapped() {
+      ObjectNode schema = schema();
+      return !(schema.has("properties") && schema.path("type").isTextual());
+    }
+
+    /** The schema of a reply that holds only this answer. */
+    default ObjectNode replySchema() {
+      return isWrapped() ? Schemas.object(Map.of("answer", schema())) : schema();
+    }
+
+    default String replySketch() {
+      return isWrapped() ? "{\"answer\": " + sketch() + "}" : sketch();
+    }
 
     /** The answer's stored form, or null if it is no answer of this shape. */
     byte @Nullable [] encode(JsonNode answer);

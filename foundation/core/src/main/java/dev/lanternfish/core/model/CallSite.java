@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  *     dev.lanternfish.core.attachment.RowInput}
  * @param required whether a row without an answer fails the statement under any setting, since a
  *     load would drop it for good
+ * @param company how many other sites ask about its text at once, and may share its request
  */
 public record CallSite(
     int id,
@@ -26,7 +27,8 @@ public record CallSite(
     @Nullable Integer original,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean earlierKeys,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean attachments,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean required) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean required,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) int company) {
   /** In the column for a failure's reason, it marks an answer as the proxy's. */
   public static final String FROM_PROXY = "proxy";
 
@@ -40,12 +42,12 @@ public record CallSite(
       Model model,
       @Nullable Agreement agreement,
       @Nullable String proxy) {
-    this(id, function, model, agreement, proxy, null, false, false, false);
+    this(id, function, model, agreement, proxy, null, false, false, false, 0);
   }
 
   public CallSite asCopyOf(int first) {
     return new CallSite(
-        id, function, model, agreement, proxy, first, earlierKeys, attachments, required);
+        id, function, model, agreement, proxy, first, earlierKeys, attachments, required, company);
   }
 
   /** The share of its answers that packing may change. */
@@ -55,27 +57,41 @@ public record CallSite(
 
   public CallSite withModel(Model other) {
     return new CallSite(
-        id, function, other, agreement, proxy, original, earlierKeys, attachments, required);
+        id,
+        function,
+        other,
+        agreement,
+        proxy,
+        original,
+        earlierKeys,
+        attachments,
+        required,
+        company);
   }
 
   public CallSite withProxy(@Nullable String key) {
     return new CallSite(
-        id, function, model, agreement, key, original, earlierKeys, attachments, required);
+        id, function, model, agreement, key, original, earlierKeys, attachments, required, company);
   }
 
   public CallSite withEarlierKeys() {
     return new CallSite(
-        id, function, model, agreement, proxy, original, true, attachments, required);
+        id, function, model, agreement, proxy, original, true, attachments, required, company);
   }
 
   public CallSite withAttachments(boolean has) {
     return new CallSite(
-        id, function, model, agreement, proxy, original, earlierKeys, has, required);
+        id, function, model, agreement, proxy, original, earlierKeys, has, required, company);
   }
 
   public CallSite withRequired(boolean is) {
     return new CallSite(
-        id, function, model, agreement, proxy, original, earlierKeys, attachments, is);
+        id, function, model, agreement, proxy, original, earlierKeys, attachments, is, company);
+  }
+
+  public CallSite withCompany(int sites) {
+    return new CallSite(
+        id, function, model, agreement, proxy, original, earlierKeys, attachments, required, sites);
   }
 
   /**

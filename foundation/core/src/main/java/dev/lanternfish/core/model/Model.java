@@ -32,6 +32,8 @@ import org.jspecify.annotations.Nullable;
  * @param cacheGeneration part of every request's key; CLEAR MODEL CACHE changes it
  * @param common the model's own cache, if a materialized view has put another in its place
  * @param answersSinceMillis see {@link AnswerLifetime#usableSinceMillis}; not for a view's cache
+ * @param fuseQuestions whether the questions that a row has about one text share a request
+ * @param logprobs whether a label or a boolean is stored with the model's confidence in it
  */
 public record Model(
     String name,
@@ -55,7 +57,9 @@ public record Model(
     long cacheGeneration,
     @Nullable Cache common,
     Origin origin,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long answersSinceMillis) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long answersSinceMillis,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean fuseQuestions,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean logprobs) {
   public static final String NO_PARAMETERS = "{}";
 
   public enum Kind {
@@ -143,7 +147,9 @@ public record Model(
         cacheGeneration,
         null,
         Origin.NONE,
-        0);
+        0,
+        false,
+        false);
   }
 
   /** The same model, with the same answers, as a request on that route sees it. */
@@ -229,7 +235,9 @@ public record Model(
         own.generation(),
         other,
         origin,
-        answersSinceMillis);
+        answersSinceMillis,
+        fuseQuestions,
+        logprobs);
   }
 
   /** Whether the answers of another definition of this model apply to this one. */
@@ -239,6 +247,11 @@ public record Model(
         && kind == other.kind
         && reuseAnswers == other.reuseAnswers
         && sharing.equals(other.sharing);
+  }
+
+  /** Whether a job with a deadline may send batches on this route. */
+  public boolean hasBatches() {
+    return !fuseQuestions && gateway().batching().batch();
   }
 
   /** Whether a job with a deadline may ask for the flex tier on this route. */

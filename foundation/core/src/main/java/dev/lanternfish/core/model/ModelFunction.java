@@ -156,6 +156,14 @@ public enum ModelFunction {
     return this == REDACT || this == TRANSLATE;
   }
 
+  /** Whether its answer is short enough to be one part of a reply. */
+  public boolean canBeFused() {
+    return switch (this) {
+      case CLASSIFY, LABELS, FILTER, SENTIMENT, SCORE, SUMMARIZE, EXTRACT -> true;
+      default -> false;
+    };
+  }
+
   public Model.Kind modelKind() {
     return switch (this) {
       case EMBED -> Model.Kind.EMBEDDING;

@@ -7,6 +7,7 @@ import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.calls.input.InputReader;
 import dev.lanternfish.calls.outcomes.Homes;
+import dev.lanternfish.calls.request.Fusion;
 import dev.lanternfish.calls.request.QueueHost;
 import dev.lanternfish.calls.request.RemoteModel;
 import dev.lanternfish.calls.request.SiteQueue;
@@ -24,6 +25,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.net.Peer;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -63,6 +65,7 @@ final class OwnedStatement implements Account.Spender {
   private final Runnable onEnd;
   private final Map<CallSite, OwnedSite> sites = new LinkedHashMap<>();
   private final Map<Model, StatementAnswers> answers = new LinkedHashMap<>();
+  private final Map<Model, Fusion> fusions = new HashMap<>();
   private final Set<InboundLane> lanes = new LinkedHashSet<>();
   private @Nullable SqlException failure;
   private long fedAt;
@@ -112,6 +115,7 @@ final class OwnedStatement implements Account.Spender {
             services.senders(),
             services.inputs(),
             services.remoteModels(),
+            fusions.computeIfAbsent(site.model(), _ -> new Fusion(services.loop())),
             new SiteHost(site, stored, precedent));
     return new OwnedSite(
         queue,

@@ -50,8 +50,19 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
     }
     var check = new PurchaseCheck(flight, site, prompt, offer);
     check.call.add(waiter);
+    check.announce();
     check.lookUp(site.queue().backlog());
     return check.call;
+  }
+
+  private void announce() {
+    try {
+      if (offer == null && flight.text() instanceof Texts.Text text) {
+        site.queue().expect(call, text::read);
+      }
+    } catch (SqlException diskFailed) {
+      // It goes alone, and fails its statement if the text is still unreadable then.
+    }
   }
 
   @Override
@@ -135,7 +146,7 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
           .submitFailed(
               call, failed.gateway(), failed.failure(), failed.allFailed(), flight.loop.nanos());
       call.tellDeparted();
-    } else if (!defers(text)) {
+    } else if (!defers(text) && !site.queue().awaitsCompany(call, () -> missed(null))) {
       twin = null;
       flight.submit(inCommon());
       long now = flight.loop.nanos();

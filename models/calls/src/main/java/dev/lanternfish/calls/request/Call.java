@@ -81,6 +81,9 @@ public abstract class Call extends Chain.Element<Call> {
   /** Its packed answer, which waits for comparison. */
   @Nullable SpotCheck spotCheck;
 
+  /** Null unless it may share a request with other questions about its text. */
+  Fusion.@Nullable Part part;
+
   /** Null unless it has attachments. */
   Input.@Nullable Size attached;
 

@@ -44,6 +44,10 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   record Attached(Input.Size size, Supplier<Content> content) {}
 
   final List<Call> calls;
+
+  /** All that it answers. In a fused request, {@link #calls} has only the one that sent it. */
+  List<Call> parts;
+
   final long textBytes;
   final int fullCap;
 
@@ -92,6 +96,7 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
       SiteTally.Purpose purpose,
       Listener listener) {
     this.calls = calls;
+    parts = calls;
     this.textBytes = textBytes;
     this.prompt = prompt;
     this.load = load;
@@ -102,6 +107,10 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
 
   boolean isProbe() {
     return calls.isEmpty();
+  }
+
+  boolean isFused() {
+    return parts.size() > calls.size();
   }
 
   /** Whether its calls are those of a statement that has ended. */
@@ -220,9 +229,9 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   public void sent(Handle handle, long now) {
     this.handle = handle;
     sentAt = now;
-    needed = calls.size();
+    needed = parts.size();
     listener.sent(this, now);
-    for (Call call : calls) {
+    for (Call call : parts) {
       call.ownRequests++;
       call.inFlexTier = flex;
       call.departed(this, now);
@@ -269,10 +278,10 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   private void end(Runnable verdict) {
     handle = null;
     heldBack = false;
-    calls.forEach(call -> call.ownRequests--);
+    parts.forEach(call -> call.ownRequests--);
     verdict.run();
-    for (int i = calls.size() - 1; i >= 0; i--) {
-      calls.get(i).cameBack(this);
+    for (int i = parts.size() - 1; i >= 0; i--) {
+      parts.get(i).cameBack(this);
     }
   }
 }

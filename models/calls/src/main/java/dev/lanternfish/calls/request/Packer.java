@@ -27,6 +27,7 @@ final class Packer {
   private final Account account;
   private final Sender sender;
   private final SiteAttachments attachments;
+  private final FusedRequests fused;
   private final CallGroup.Listener listener;
 
   Packer(
@@ -37,6 +38,7 @@ final class Packer {
       Account account,
       Sender sender,
       SiteAttachments attachments,
+      FusedRequests fused,
       CallGroup.Listener listener) {
     this.model = model;
     this.remote = remote;
@@ -45,6 +47,7 @@ final class Packer {
     this.account = account;
     this.sender = sender;
     this.attachments = attachments;
+    this.fused = fused;
     this.listener = listener;
   }
 
@@ -125,6 +128,11 @@ final class Packer {
           new CallGroup.Attached(first.attached, () -> attachments.contentOf(first)),
           prompt,
           purpose);
+    }
+    if (first.part != null
+        && fused.requestFor(first, purpose) instanceof CallGroup together
+        && sender.weight(together.load()) <= heaviest) {
+      return together;
     }
     int limit = Math.min(Math.min(groupLimit(), first.groupLimit), packs.limit(first, count));
     if (limit == 1 || mayBeCut(first)) {

@@ -67,7 +67,9 @@ final class Replies {
 
   /** Only values are taken from another statement's request, and none that needs a check. */
   static void inherited(CallGroup group, Outcome outcome) {
-    if (outcome instanceof Outcome.Answered answered
+    if (outcome instanceof Outcome.Answered answered && group.isFused()) {
+      FusedRequests.deliver(group, answered);
+    } else if (outcome instanceof Outcome.Answered answered
         && !isCutShort(group, outcome)
         && group.check == null) {
       for (int i = 0; i < group.calls.size(); i++) {
@@ -258,14 +260,18 @@ final class Replies {
         group.check.replied(false);
       }
     } else {
-      if (!group.isFlex()) {
-        tally.took(now - group.sentAt);
-        habits.took(now - group.sentAt);
-      }
+      timed(group, now);
       tokens.observe(group.load(), group.calls.size(), group.fullCap, answered.usage());
       deliver(group, answered);
     }
     attribution.replied(group);
+  }
+
+  void timed(CallGroup group, long now) {
+    if (!group.isFlex()) {
+      tally.took(now - group.sentAt);
+      habits.took(now - group.sentAt);
+    }
   }
 
   /** The length of a probe that the model would have taken too, though it counts tokens. */

@@ -70,6 +70,7 @@ final class RouteQueue
   private final Monitor monitor;
   private final FailureAttribution attribution;
   private final CheckedPacks packs;
+  private final FusedRequests fused;
   private final Packer packer;
   private final SightProof sight;
   private final ProbeTiming<RouteQueue> probeTiming;
@@ -105,8 +106,10 @@ final class RouteQueue
         new FailureAttribution(
             site.loop(), calls, evidence, monitor, site.failedRows(), site.host()::fail, onChange);
     packs = new CheckedPacks(site, remote);
+    fused = new FusedRequests(site, model, remote, tokens, this);
     packer =
-        new Packer(model, remote, tokens, packs, site.account(), sender, site.attachments(), this);
+        new Packer(
+            model, remote, tokens, packs, site.account(), sender, site.attachments(), fused, this);
     sight = new SightProof(model, remote, packer, sender, site);
     probes = new Probes(model, remote, packer, site.loop().random());
     names = new NameCheck(model, remote.servedName(model), site.loop());
@@ -150,7 +153,7 @@ final class RouteQueue
 
   /** Has probes find the name in the gateway's replies. Says whether that is still awaited. */
   boolean awaitsName(long now) {
-    return inUse && model.gateway().batching().batch() && names.awaitsName(now);
+    return inUse && model.hasBatches() && names.awaitsName(now);
   }
 
   Stream<String> learnedName() {
@@ -264,7 +267,7 @@ final class RouteQueue
     cuts.abortHeld();
     for (CallGroup group : List.copyOf(open)) {
       RouteQueue heir =
-          group.calls.stream().map(heirs).filter(Objects::nonNull).findFirst().orElse(null);
+          group.parts.stream().map(heirs).filter(Objects::nonNull).findFirst().orElse(null);
       if (heir == null) {
         group.abort();
       } else {
@@ -523,6 +526,7 @@ final class RouteQueue
     names.sent(group);
     cuts.sent(group);
     sight.sent(group, now);
+    FusedRequests.sent(group, now);
     for (Call call : group.calls) {
       site.stragglers().endReplacement(call);
       site.attachments().release(call);
@@ -567,6 +571,8 @@ final class RouteQueue
         answered && now - group.sentAt < tally().hedgeAfterNanos());
     if (group.isInherited()) {
       Replies.inherited(group, outcome);
+    } else if (group.isFused()) {
+      endFused(group, outcome, now);
     } else if (group.measuresContext) {
       cuts.probed(group, outcome, now);
     } else if (group.provesSight && answered) {
@@ -586,6 +592,15 @@ final class RouteQueue
     }
   }
 
+  private void endFused(CallGroup group, Outcome outcome, long now) {
+    attribution.requestEnded();
+    if (outcome instanceof Outcome.Answered) {
+      replies.timed(group, now);
+      attribution.replied(group);
+    }
+    fused.ended(group, outcome, monitor, now);
+  }
+
   /** An error may be the row's doing, so it does too, unless it is a timeout or a rate limit. */
   private boolean breaksSilence(CallGroup group, Outcome outcome, long now) {
     return switch (outcome) {
@@ -598,7 +613,12 @@ final class RouteQueue
   @Override
   public void lost(CallGroup group, String cause, long now) {
     closeOut(group, false, false);
-    if (!group.isInherited()) {
+    if (group.isInherited()) {
+      return;
+    }
+    if (group.isFused()) {
+      endFused(group, new Outcome.Transient(cause), now);
+    } else {
       adoptIdle(group);
       replies.lost(group, cause, now);
     }

@@ -21,7 +21,8 @@ record SharedSite(
     FailedRows failedRows,
     Stragglers stragglers,
     AuditReserve reserve,
-    SiteAttachments attachments) {
+    SiteAttachments attachments,
+    Fusion fusion) {
   void noteAsked(Call call, long now) {
     if (call.askedIn == null) {
       call.askedIn = standing.run.periodOf(now);

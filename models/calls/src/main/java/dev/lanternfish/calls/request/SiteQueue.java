@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,7 @@ public final class SiteQueue {
       Senders senders,
       InputReader inputs,
       Function<Model, RemoteModel> remotes,
+      Fusion fusion,
       QueueHost host) {
     this.loop = loop;
     this.account = account;
@@ -87,7 +89,8 @@ public final class SiteQueue {
             failedRows,
             stragglers,
             reserve,
-            attachments);
+            attachments,
+            fusion);
     use(pool);
     tally.watch(this::health);
     senders.startTicking(tick);
@@ -168,6 +171,18 @@ public final class SiteQueue {
   public int demand() {
     return backlog()
         + (int) routes.all().stream().filter(route -> route.isProbeDue(loop.nanos())).count();
+  }
+
+  /** Takes note of a call that is about to be looked up, if it may share a request. */
+  public void expect(Call call, Supplier<byte[]> text) {
+    if (site.callSite().company() > 0) {
+      site.fusion().add(call, site, () -> routes.all().forEach(RouteQueue::wake), text.get());
+    }
+  }
+
+  /** Says whether a call that must be bought waits for others about its text, until it hears. */
+  public boolean awaitsCompany(Call call, Runnable proceed) {
+    return call.part != null && site.fusion().holds(call, proceed);
   }
 
   /** Takes a call that has no stored answer. */
@@ -283,6 +298,9 @@ public final class SiteQueue {
     stragglers.forget(call);
     reserve.forget(call);
     attachments.release(call);
+    if (call.part != null) {
+      site.fusion().remove(call);
+    }
   }
 
   /** The ledger has spoken, or the lease has become valid. */

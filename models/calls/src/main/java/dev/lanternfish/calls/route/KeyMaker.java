@@ -15,6 +15,7 @@ import dev.lanternfish.core.model.RowKey;
 import dev.lanternfish.core.statement.StatementContext;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
+import io.airlift.slice.XxHash64;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -44,12 +45,14 @@ final class KeyMaker {
 
   private final CacheNamespace namespace;
   private final long salt;
+  private final boolean shardsByText;
 
   KeyMaker(StatementContext statement, CallSite site, List<Object> options) {
     this.options = options;
     question = site.function().question(options);
     overflow = question.splits() ? Overflow.of(site.function(), options) : Overflow.ERROR;
     random = site.isRandom();
+    shardsByText = site.model().fuseQuestions();
     namespace = CacheNamespace.of(site.model());
     salt = CacheNamespace.salt(site.model());
     String earlierScope = site.id() + " " + (site.model().isOfView() ? "by row" : statement.id());
@@ -110,7 +113,9 @@ final class KeyMaker {
     hash.update(ofQuestion);
     hash.update(ofRow);
     hash.update(text.byteArray(), text.byteArrayOffset(), text.length());
-    return namespace.turn(CallKey.read(ByteBuffer.wrap(hash.digest())), salt);
+    CallKey key = CallKey.read(ByteBuffer.wrap(hash.digest()));
+    // All the questions about a text must meet at one owner.
+    return namespace.turn(shardsByText ? key.inShardOf(XxHash64.hash(salt, text)) : key, salt);
   }
 
   private static MessageDigest sha256() {

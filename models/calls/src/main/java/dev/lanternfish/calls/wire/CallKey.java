@@ -25,6 +25,11 @@ public record CallKey(long first, long second, long third, long fourth) {
     return new CallKey(first, second ^ name, third ^ name, ~fourth);
   }
 
+  /** The same key, but for the bits that choose its shard. */
+  public CallKey inShardOf(long hash) {
+    return new CallKey(first - shard() + ShardAssignment.shardOf(hash), second, third, fourth);
+  }
+
   public int shard() {
     return ShardAssignment.shardOf(first);
   }

@@ -61,6 +61,10 @@ final class Run {
   ModelFunction function = ModelFunction.SUMMARIZE;
   List<String> arguments = List.of();
   int packRows = 1;
+
+  /** If so, a row {@code text|topic} asks about that text, with the topic as its instruction. */
+  boolean fuses;
+
   @Nullable String thoughtEnd;
   List<Medium> vouchedFor = List.of();
 
@@ -194,7 +198,9 @@ final class Run {
             0,
             null,
             Model.Origin.NONE,
-            0);
+            0,
+            fuses,
+            false);
     model = view == null ? model : model.keepingIn(view);
     if (model.pool().routes().size() > 1) {
       world.control.pools.putIfAbsent("small", model.pool());
@@ -290,7 +296,9 @@ final class Run {
   }
 
   CallSite site(int id) {
-    return new CallSite(id, function, model).withAttachments(attachments != null);
+    return new CallSite(id, function, model)
+        .withAttachments(attachments != null)
+        .withCompany(fuses ? sites - 1 : 0);
   }
 
   CallStats stats() {
@@ -353,11 +361,7 @@ final class Run {
     while (!ending && asks.size() < texts.size() && asks.size() - answered < window) {
       int row = asks.size();
       String text = texts.get(row);
-      var asked =
-          caller.ask(
-              site(row % sites),
-              Stream.concat(Stream.<Object>of(input(text)), arguments.stream()).toList(),
-              row);
+      var asked = caller.ask(site(row % sites), argumentsOf(text), row);
       asks.add(asked);
       StatementOutcomes.Epoch askedIn = epoch;
       asked.whenComplete(
@@ -373,6 +377,13 @@ final class Run {
     if (answered == texts.size() && extra.isDone()) {
       end(null);
     }
+  }
+
+  private List<Object> argumentsOf(String row) {
+    int bar = row.lastIndexOf('|');
+    return fuses
+        ? List.of(input(row.substring(0, bar)), "instructions", row.substring(bar))
+        : Stream.concat(Stream.<Object>of(input(row)), arguments.stream()).toList();
   }
 
   Slice input(String text) {

@@ -35,7 +35,7 @@ final class ChatAnswers {
 
   ChatAnswers(AnswerShape.Written shape, boolean capRequested) {
     this.shape = shape;
-    wrapped = !Wording.isObject(shape.schema());
+    wrapped = shape.isWrapped();
     capName = capRequested ? "max_tokens" : "the model's max_output_tokens";
   }
 

@@ -34,12 +34,9 @@ record Wording(SerializedString system, int systemBytes, @Nullable SerializedStr
     if (shape instanceof AnswerShape.Text) {
       return of(instruction, null);
     }
-    ObjectNode schema = shape.schema();
-    return isObject(schema)
-        ? of(instruction + reply(shape.sketch()), format("fields", schema, sent, api))
-        : of(
-            instruction + reply("{\"answer\": " + shape.sketch() + "}"),
-            format("answer", Schemas.object(Map.of("answer", schema)), sent, api));
+    String name = shape.isWrapped() ? "answer" : "fields";
+    return of(
+        instruction + reply(shape.replySketch()), format(name, shape.replySchema(), sent, api));
   }
 
   /**
@@ -58,11 +55,6 @@ record Wording(SerializedString system, int systemBytes, @Nullable SerializedStr
         (PACKING + instruction).stripTrailing()
             + reply("{\"answers\": [{\"id\": \"...\", \"answer\": " + shape.sketch() + "}]}"),
         format("packed_answers", Schemas.object(Map.of("answers", rows)), sent, api));
-  }
-
-  /** A schema's root must be an object, so any other answer is wrapped in one. */
-  static boolean isObject(ObjectNode schema) {
-    return schema.has("properties") && schema.path("type").isTextual();
   }
 
   int formatBytes() {

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One operator's asks at one gateway that have no request yet. It keeps as many at their owners as
@@ -60,6 +61,7 @@ final class Backlog {
   private final ModelCaller caller;
   private final List<CallSite> sites;
   private final int fewest;
+  private final boolean fuses;
 
   /**
    * Longer under a limit of less than a request a second, or each would be forgotten by the next.
@@ -69,6 +71,10 @@ final class Backlog {
   private final ArrayDeque<Call> parked = new ArrayDeque<>();
   private final List<CallPages<WaitingRow>> opened = new ArrayList<>();
   private final LongAdder answered = new LongAdder();
+
+  /** The row of the latest ask, if its questions may share a request. */
+  private @Nullable WaitingRow lastAsked;
+
   private long parkedBytes;
   private long asked;
   private long unsent;
@@ -87,14 +93,16 @@ final class Backlog {
   Backlog(ModelCaller caller, List<CallSite> sites, double rowsPerSecond, int fewest) {
     this.caller = caller;
     this.sites = sites;
+    int company = sites.stream().mapToInt(CallSite::company).max().orElse(0);
+    fuses = company > 0;
     // Under a low limit, fewer would leave in small requests, and so never show that more are
     // wanted.
     this.fewest =
         sites.stream()
             .mapToInt(site -> QuotaRate.rowsPerRequest(site.model()))
-            .reduce(fewest, Math::max);
+            .reduce(fewest * (1 + company), Math::max);
     paidMemoryNanos = MEMORY_NANOS * QuotaRate.secondsPerTurn(sites.getFirst().model());
-    recentlyPaid = FIRST_SHARE * rowsPerSecond;
+    recentlyPaid = FIRST_SHARE * rowsPerSecond * (1 + company);
   }
 
   /** Opens the pages for some of its calls at one site. */
@@ -135,7 +143,7 @@ final class Backlog {
     paid = nowPaid;
     free = nowFree;
     updatedAt = now;
-    while (!parked.isEmpty() && unsent < target()) {
+    while (!parked.isEmpty() && mayAsk(parked.element())) {
       parkedBytes -= parked.element().bytes;
       ask(parked.remove());
     }
@@ -143,7 +151,7 @@ final class Backlog {
   }
 
   void add(Call call) {
-    if (parked.isEmpty() && unsent < target()) {
+    if (parked.isEmpty() && mayAsk(call)) {
       ask(call);
     } else {
       parked.add(call.detached());
@@ -151,7 +159,13 @@ final class Backlog {
     }
   }
 
+  /** Questions that may share a request are not parted. */
+  private boolean mayAsk(Call call) {
+    return unsent < target() || call.row == lastAsked;
+  }
+
   private void ask(Call call) {
+    lastAsked = fuses ? call.row : null;
     asked++;
     unsent++;
     call.sent.accept(call.pages.add(call.row, call.arguments, call.key));

@@ -1,9 +1,15 @@
 package dev.lanternfish.planner.explain;
 
+import static java.util.Objects.requireNonNull;
+
+import com.google.common.collect.LinkedHashMultiset;
+import com.google.common.collect.Multiset;
+import dev.lanternfish.core.model.FusedQuestions;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.GatedCalls;
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
@@ -11,6 +17,8 @@ import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.cost.SampledStatistics;
 import dev.lanternfish.planner.cost.Selectivity;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
@@ -76,12 +84,54 @@ public final class CallEstimator {
   private void add(Rel.Calls calls, double share) {
     double reaching = share;
     for (Rel.CallStep step : calls.steps()) {
+      Map<Rel.CallValue, SiteEstimate> ofStep = new LinkedHashMap<>();
       for (Rel.CallValue call : step.calls()) {
-        sites.merge(call.site().id(), estimate(call, calls.input(), reaching), SiteEstimate::plus);
+        ofStep.put(call, estimate(call, calls.input(), reaching));
       }
+      countFusedTextsOnce(ofStep, estimator.of(calls.input()));
+      ofStep.values().forEach(each -> sites.merge(each.site().id(), each, SiteEstimate::plus));
       reaching *=
           step.keep() == null ? 1 : Selectivity.of(step.keep(), estimator.of(calls.input()));
     }
+  }
+
+  /** The call that has most left to buy pays for the text, and takes along those that it can. */
+  private static void countFusedTextsOnce(Map<Rel.CallValue, SiteEstimate> step, Estimate input) {
+    List<Rel.CallValue> fused =
+        step.keySet().stream()
+            .filter(call -> call.site().company() > 0)
+            .sorted(
+                Comparator.comparingDouble(
+                    call -> -requireNonNull(step.get(call)).unstored().calls()))
+            .toList();
+    Multiset<Rel.CallValue> requests = LinkedHashMultiset.create();
+    for (Rel.CallValue call : fused) {
+      Rel.CallValue first =
+          requests.elementSet().stream()
+              .filter(
+                  other ->
+                      requests.count(other) < FusedQuestions.MOST_PARTS && takesAlong(other, call))
+              .findFirst()
+              .orElse(call);
+      requests.add(first);
+      if (!first.equals(call)) {
+        step.computeIfPresent(call, (_, alone) -> alone.fused(constantBytes(call, input)));
+      }
+    }
+  }
+
+  private static boolean takesAlong(Rel.CallValue first, Rel.CallValue other) {
+    return first.site().model().equals(other.site().model())
+        && first.arguments().getFirst().equals(other.arguments().getFirst())
+        && (first.guard().equals(Logic.TRUE) || first.guard().equals(other.guard()));
+  }
+
+  private static double constantBytes(Rel.CallValue call, Estimate input) {
+    return call.arguments().stream()
+        .skip(1)
+        .filter(argument -> Terms.variables(argument).isEmpty())
+        .mapToDouble(argument -> input.of(argument).bytes())
+        .sum();
   }
 
   /**
@@ -111,12 +161,7 @@ public final class CallEstimator {
   private SiteEstimate estimate(Rel.CallValue call, Rel rel, double share) {
     boolean shared = call.site().model().reuseAnswers();
     Estimate input = estimator.of(rel);
-    double constantBytes =
-        call.arguments().stream()
-            .skip(1)
-            .filter(argument -> Terms.variables(argument).isEmpty())
-            .mapToDouble(argument -> input.of(argument).bytes())
-            .sum();
+    double constantBytes = constantBytes(call, input);
     SampledStatistics.Tally tally =
         estimator.tally(rel, call.guard(), call.arguments()).orElse(null);
     if (tally != null) {

@@ -99,6 +99,19 @@ public record SiteEstimate(
                         / Math.max(1, calls + other.calls)));
   }
 
+  /** In another site's requests, to which it adds only its instruction. */
+  SiteEstimate fused(double constantBytes) {
+    SiteEstimate instruction = of(site, calls, constantBytes, constantBytes);
+    return new SiteEstimate(
+        site,
+        calls,
+        0,
+        instruction.inputTokens,
+        instruction.cachedTokens,
+        outputTokens,
+        storedShare);
+  }
+
   SiteEstimate withStored(OptionalDouble share) {
     return new SiteEstimate(site, calls, requests, inputTokens, cachedTokens, outputTokens, share);
   }

@@ -187,12 +187,17 @@ final class ModelCallBinder {
     Term source =
         value instanceof Term.ModelAnswer answer
             ? Terms.coalesce(
-                List.of(
-                    new Term.ModelError(answer),
-                    Terms.text(answer.model().packRows() > 1 ? "packed" : "model")))
+                List.of(new Term.ModelError(answer), Terms.text(sourceOf(answer.model()))))
             : Terms.text("model");
     return Terms.choose(
         List.of(Terms.not(Terms.isNull(value)), source), Terms.nullOf(SqlType.TEXT));
+  }
+
+  private static String sourceOf(Model model) {
+    if (model.fuseQuestions()) {
+      return "fused";
+    }
+    return model.packRows() > 1 ? "packed" : "model";
   }
 
   private Term innerCall(Call call) {

@@ -18,7 +18,7 @@ final class BatchRoutes {
     List<Route> main = model.pool().mainRoutes();
     List<Route> cheap =
         main.stream()
-            .filter(route -> route.gateway().batching().batch())
+            .filter(route -> model.via(route).hasBatches())
             .filter(
                 route ->
                     main.stream()

@@ -94,7 +94,8 @@ final class DefinitionTables {
                 row.entry()
                     .sharingRole()
                     .orElse(row.model().sharing().name().toLowerCase(Locale.ROOT)))
-        .number("cache_write_price", row -> row.model().prices().cacheWrite());
+        .number("cache_write_price", row -> row.model().prices().cacheWrite())
+        .bool("fuse_questions", row -> row.model().fuseQuestions());
   }
 
   private record ModelRow(ModelEntry entry, Model model) {}

@@ -23,6 +23,7 @@ import picocli.CommandLine.Option;
 public final class JobBench implements Callable<Integer> {
   @Mixin RigOptions options;
   @Mixin DeadlineRun deadline;
+  @Mixin QuestionsRun questions;
 
   @Option(names = "--submit", description = "Run it with SUBMIT JOB.")
   boolean submit;
@@ -57,6 +58,9 @@ public final class JobBench implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException, SQLException {
+    checkArgument(
+        questions.count == 0 || (!pool && deadline.seconds == 0),
+        "--questions excludes --pool and --deadline");
     if (deadline.seconds > 0) {
       checkArgument(
           !pool && !again && !warm && realLimit == 0,
@@ -76,6 +80,10 @@ public final class JobBench implements Callable<Integer> {
       options.behavior.put("share_500", "0.01");
     }
     try (Rig rig = new Rig(options)) {
+      if (questions.count > 0) {
+        questions.run(rig, options, badNight);
+        return 0;
+      }
       run(rig, "digest");
       if (warm) {
         clearAnswers(rig);
