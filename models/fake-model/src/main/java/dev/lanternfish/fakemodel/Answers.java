@@ -65,6 +65,11 @@ public final class Answers {
     return number() % 100 < truePercent;
   }
 
+  /** The probability of its label or boolean, for a request that asks for logprobs. */
+  public double confidence() {
+    return (1 + (fingerprint() & 0xFFFF) % 100) / 100.0;
+  }
+
   public float[] embedding() {
     return embedding(DIMENSIONS);
   }

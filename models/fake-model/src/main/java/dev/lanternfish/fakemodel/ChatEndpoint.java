@@ -3,14 +3,19 @@ package dev.lanternfish.fakemodel;
 import static com.google.common.base.Preconditions.checkArgument;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Tier;
 import java.io.IOException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** POST /v1/chat/completions. */
 final class ChatEndpoint {
+  private static final Pattern ANSWER = Pattern.compile("\"answer\":\"?([^\"}])([^\"}]+)");
+
   private ChatEndpoint() {}
 
   static ObjectNode answer(JsonNode request, Question question, Behavior behavior)
@@ -62,7 +67,25 @@ final class ChatEndpoint {
             "refusal",
             turn.ending() == Conversation.Ending.REFUSED ? "I cannot help with that." : null)
         .put("content", turn.content().isEmpty() ? null : turn.content());
+    if (request.path("logprobs").asBoolean()) {
+      putLogprobs(choice.putObject("logprobs").putArray("content"), turn.content(), question);
+    }
     return reply;
+  }
+
+  /** Each answer is two tokens, which share its probability. All else is in tokens of a half. */
+  private static void putLogprobs(ArrayNode tokens, String content, Question question) {
+    double half = Math.log(question.rows.getFirst().confidence()) / 2;
+    int end = 0;
+    for (Matcher answer = ANSWER.matcher(content); answer.find(); end = answer.end()) {
+      tokens
+          .addObject()
+          .put("token", content.substring(end, answer.start(1)))
+          .put("logprob", Math.log(0.5));
+      tokens.addObject().put("token", answer.group(1)).put("logprob", half);
+      tokens.addObject().put("token", answer.group(2)).put("logprob", half);
+    }
+    tokens.addObject().put("token", content.substring(end)).put("logprob", Math.log(0.5));
   }
 
   private static String servedName(String asked, Question question, Behavior behavior) {

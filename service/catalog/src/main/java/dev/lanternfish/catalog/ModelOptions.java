@@ -42,6 +42,7 @@ final class ModelOptions {
           "vouch_for",
           "served_as",
           "fuse_questions",
+          "logprobs",
           "reuse_answers");
 
   private ModelOptions() {}
@@ -58,6 +59,8 @@ final class ModelOptions {
    *       on 4 kB took a fifth of the requests, and a quarter of the input tokens. It is off, since
    *       a model may answer differently when asked several things. Turn it on for long texts,
    *       after comparing its answers on a sample. See journal/fused-questions.md.
+   *   <li>{@code logprobs} gives {@code ai_confidence}. It is off, since many models refuse the
+   *       field. Turn it on to find doubtful rows. See journal/confidence.md.
    *   <li>{@code fallback_gateway} keeps work going in an outage. It is off, since it needs a
    *       second gateway that serves the same model. Set it where there is one.
    *   <li>{@code share_answers}, as a role or {@code 'all'}, lets users pay once for the same
@@ -112,7 +115,7 @@ final class ModelOptions {
             entry.origin(),
             entry.lifetime() instanceof AnswerLifetime changed ? changed.usableSinceMillis() : 0,
             given.optional("fuse_questions", Quantities::flag).orElse(false),
-            false);
+            given.optional("logprobs", Quantities::flag).orElse(false));
     given.rejectUnknown();
     for (String option : CHAT_ONLY) {
       if (kind != Model.Kind.CHAT && entry.options().containsKey(option)) {
@@ -124,6 +127,9 @@ final class ModelOptions {
       }
     }
     checkFusing(model);
+    if (model.logprobs() && model.packRows() > 1) {
+      throw SqlException.unsupported("logprobs with pack_rows");
+    }
     model.pool().routes().forEach(route -> checkApi(model, route.gateway()));
     return model;
   }
@@ -151,8 +157,12 @@ final class ModelOptions {
               .formatted(
                   model.name(), model.kind().name().toLowerCase(Locale.ROOT), gateway.name()));
     }
+    if (model.logprobs() && gateway.api() == Gateway.Api.ANTHROPIC) {
+      throw SqlException.unsupported("logprobs with Anthropic's API");
+    }
     for (var field : Json.read(model.parameters().getBytes(UTF_8), JsonNode.class).properties()) {
-      if (Providers.create().reserves(gateway.api(), field.getKey())) {
+      if (Providers.create().reserves(gateway.api(), field.getKey())
+          || (model.logprobs() && field.getKey().endsWith("logprobs"))) {
         throw invalid(
             "invalid parameters for model \"%s\": requests set \"%s\" themselves"
                 .formatted(model.name(), field.getKey()));

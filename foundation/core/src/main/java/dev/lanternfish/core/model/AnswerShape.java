@@ -161,6 +161,11 @@ public sealed interface AnswerShape {
       String label = Labels.match(labels, answer);
       return label == null ? null : label.getBytes(UTF_8);
     }
+
+    @Override
+    public Object decode(byte[] stored) {
+      return new String(stored, 0, Confidence.lengthOfValue(stored), UTF_8);
+    }
   }
 
   /** Any of the labels, stored as a JSON array that has each once, in their given order. */

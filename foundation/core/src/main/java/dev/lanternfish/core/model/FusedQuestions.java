@@ -64,12 +64,20 @@ public record FusedQuestions(List<Question> parts) implements AnswerShape.Writte
     if (!answer.isObject()) {
       return null;
     }
-    SliceOutput out = new DynamicSliceOutput(64);
+    List<byte @Nullable []> values = new ArrayList<>(parts.size());
     for (int i = 0; i < parts.size(); i++) {
       JsonNode part = answer.path(keyOf(i));
       boolean isWrapped = part.has("answer") && !isProse(i) && shapeOf(i).isWrapped();
-      byte[] value =
-          part.isMissingNode() ? null : shapeOf(i).encode(isWrapped ? part.get("answer") : part);
+      values.add(
+          part.isMissingNode() ? null : shapeOf(i).encode(isWrapped ? part.get("answer") : part));
+    }
+    return join(values);
+  }
+
+  /** The reverse of {@link #split}. */
+  public static byte[] join(List<byte @Nullable []> values) {
+    SliceOutput out = new DynamicSliceOutput(64);
+    for (byte[] value : values) {
       if (value == null) {
         out.writeInt(NO_ANSWER);
       } else {
@@ -89,7 +97,7 @@ public record FusedQuestions(List<Question> parts) implements AnswerShape.Writte
     return values;
   }
 
-  private static String keyOf(int part) {
+  public static String keyOf(int part) {
     return "q" + (part + 1);
   }
 

@@ -249,6 +249,14 @@ public record Model(
         && sharing.equals(other.sharing);
   }
 
+  /** What {@code ai_source} calls its own answers. */
+  public String source() {
+    if (fuseQuestions) {
+      return "fused";
+    }
+    return packRows > 1 ? "packed" : "model";
+  }
+
   /** Whether a job with a deadline may send batches on this route. */
   public boolean hasBatches() {
     return !fuseQuestions && gateway().batching().batch();

@@ -21,6 +21,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.core.model.Confidence;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
@@ -392,7 +393,7 @@ final class SiteCaller implements Lane.Client {
       case Result.Failure(Answer.Reason reason, String message) ->
           call.answer(new Answer.RowFailure(reason, message), paid);
       case Result.Value(byte[] value) -> {
-        Answer answer = new Answer.Value(call.keys.question.shape().decode(value));
+        Answer answer = new Answer.Value(Confidence.decode(call.keys.question.shape(), value));
         HotAnswers hot = services.hotAnswers();
         if (!paid && value.length <= HotAnswers.MAX_VALUE_BYTES && hot.isRepeat(call.key)) {
           hot.keep(liveTally(), task.epoch(), call.key, call.keys.question.size(), answer, source);

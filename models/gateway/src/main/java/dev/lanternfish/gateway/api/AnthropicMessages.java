@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.core.attachment.MediaType;
 import dev.lanternfish.core.model.Model;
@@ -144,7 +145,8 @@ final class AnthropicMessages implements ChatApi {
             || Bodies.count(reply.get(THINKING_TOKENS)) > 0,
         Bodies.count(reply.get(OUTPUT_TOKENS)),
         usage(reply, estimatedInput, Math.ceilDiv(written.length(), Bodies.BYTES_PER_TOKEN)),
-        signature(reply));
+        signature(reply),
+        MissingNode.getInstance());
   }
 
   static Signature signature(byte[] body) {

@@ -26,7 +26,8 @@ interface ChatApi {
       boolean newCapField,
       Caching caching,
       boolean flex,
-      boolean forbidsStoring) {}
+      boolean forbidsStoring,
+      boolean wantsLogprobs) {}
 
   /** The path below the gateway's URL. */
   String operation();

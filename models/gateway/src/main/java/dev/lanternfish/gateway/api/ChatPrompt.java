@@ -38,6 +38,7 @@ final class ChatPrompt implements Prompt {
   private static final int REPLY_BYTES = 128 << 10;
 
   private static final int REPLY_BYTES_PER_TOKEN = 32;
+  private static final int REPLY_BYTES_PER_RATED_TOKEN = 1024;
 
   /** Providers cache from about 1,024 tokens, and ignore a mark on less. Some texts are dense. */
   private static final int CACHEABLE_BYTES = 2048;
@@ -51,6 +52,7 @@ final class ChatPrompt implements Prompt {
   private final AnswerShape.Written shape;
   private final Dialect dialect;
   private final ChatAnswers answers;
+  private final boolean wantsLogprobs;
   private Wording.Schema schema;
   private int schemaRefusalsToIgnore;
   private Wording single;
@@ -70,6 +72,7 @@ final class ChatPrompt implements Prompt {
     this.question = question;
     this.shape = shape;
     this.dialect = dialect;
+    wantsLogprobs = model.logprobs() && Logprobs.areWantedFor(shape);
     answers = new ChatAnswers(shape, question.size().requested());
     schema =
         model.structuredOutput() == Model.StructuredOutput.SCHEMA
@@ -199,12 +202,13 @@ final class ChatPrompt implements Prompt {
         dialect.wantsMaxCompletionTokens,
         caching(wording),
         tier == Tier.FLEX && api.mayAskForFlex() && !dialect.refusesFlex,
-        api.mayForbidStoring() && dialect.store.isSent(isProbe));
+        api.mayForbidStoring() && dialect.store.isSent(isProbe),
+        wantsLogprobs);
   }
 
   private Post post(ChatApi.Request request, byte[] body) {
-    int replyBytes =
-        Math.clamp((long) request.cap() * REPLY_BYTES_PER_TOKEN, 0, 32 << 20) + REPLY_BYTES;
+    long perToken = wantsLogprobs ? REPLY_BYTES_PER_RATED_TOKEN : REPLY_BYTES_PER_TOKEN;
+    int replyBytes = Math.clamp(request.cap() * perToken, 0, 32 << 20) + REPLY_BYTES;
     return new Post(
         api.operation(), body, replyBytes, request.flex() ? FLEX_TIMEOUT : Duration.ZERO);
   }
@@ -304,7 +308,8 @@ final class ChatPrompt implements Prompt {
         dialect.reasons = true;
         return new Outcome.Reworded(completion.usage());
       }
-      Outcome outcome = cut.check(answers.read(completion, thoughtEndOfRows));
+      Outcome outcome = answers.read(completion, thoughtEndOfRows);
+      outcome = cut.check(wantsLogprobs ? Logprobs.rate(outcome, shape, completion) : outcome);
       boolean tellsOfSchema = rows == 1 && (shapeOmitted || terse != null);
       return tellsOfSchema && outcome instanceof Outcome.Answered answered
           ? judgeSchema(answered, completion.content().stripLeading())

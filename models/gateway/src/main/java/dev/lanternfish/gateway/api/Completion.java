@@ -14,6 +14,7 @@ import java.util.function.Predicate;
  *
  * @param reasoned whether the model had thoughts, shown or hidden
  * @param writtenTokens those that the reply counts against its cap, or 0
+ * @param logprobs its tokens with their probabilities, or a missing node
  */
 record Completion(
     String content,
@@ -21,7 +22,8 @@ record Completion(
     boolean reasoned,
     long writtenTokens,
     TokenUsage usage,
-    Signature signature) {
+    Signature signature,
+    JsonNode logprobs) {
   enum Ending {
     WHOLE,
     /** No reason is given, as some servers end a whole answer. */
@@ -67,7 +69,8 @@ record Completion(
         reasoned || thoughtEnd.startsWithThought(content),
         writtenTokens,
         asked == Tier.BATCH ? usage.in(asked) : usage,
-        signature);
+        signature,
+        logprobs);
   }
 
   /** Reasoning that is not reported shows as a cut before the answer's first word. */

@@ -43,6 +43,7 @@ final class OpenAiChat implements ChatApi {
   private static final Field CHOICE_ERROR = REPLY.add("choices.0.error");
   private static final Field FINISH_REASON = REPLY.add("choices.0.finish_reason");
   private static final Field CONTENT = REPLY.add("choices.0.message.content");
+  private static final Field LOGPROBS = REPLY.add("choices.0.logprobs.content");
   private static final Field REFUSAL = REPLY.add("choices.0.message.refusal");
   private static final Field REASONING = REPLY.add("choices.0.message.reasoning");
   private static final Field REASONING_CONTENT = REPLY.add("choices.0.message.reasoning_content");
@@ -105,6 +106,11 @@ final class OpenAiChat implements ChatApi {
         request.newCapField() ? "max_completion_tokens" : "max_tokens", request.cap());
     if (request.forbidsStoring()) {
       json.writeBooleanField("store", false);
+    }
+    if (request.wantsLogprobs()) {
+      json.writeBooleanField("logprobs", true);
+      // llama.cpp lists 20 rivals of each token by default, and no token if asked for none.
+      json.writeNumberField("top_logprobs", 1);
     }
     if (request.flex()) {
       json.writeStringField("service_tier", "flex");
@@ -170,7 +176,8 @@ final class OpenAiChat implements ChatApi {
         thoughtLength > 0 || Bodies.count(reply.get(REASONING_TOKENS)) > 0,
         Bodies.count(reply.get(WRITTEN_TOKENS)),
         reply.get(TIER).asText().equals("flex") ? usage.in(Tier.FLEX) : usage,
-        signature(reply));
+        signature(reply),
+        reply.get(LOGPROBS));
   }
 
   static Signature signature(byte[] body) {

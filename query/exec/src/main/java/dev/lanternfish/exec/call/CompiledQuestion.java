@@ -5,6 +5,7 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Chunking;
+import dev.lanternfish.core.model.Confidence;
 import dev.lanternfish.core.model.RowKey;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.Layout;
@@ -149,12 +150,16 @@ final class CompiledQuestion {
     List<@Nullable String> reasons = new ArrayList<>(answers.size());
     for (Answer answer : answers) {
       Object value = answer instanceof Answer.Value found ? found.value() : null;
+      String mark = guesser != null && guesser.gave(answer) ? CallSite.FROM_PROXY : null;
+      if (value instanceof Confidence(Object bare, float probability)) {
+        value = bare;
+        mark = site.model().source() + " " + probability;
+      }
       if (value != null) {
         room.observe(AnswerRoom.sizeOf(value));
       }
       answered += answer == null ? 0 : 1;
       values.add(value);
-      String mark = guesser != null && guesser.gave(answer) ? CallSite.FROM_PROXY : null;
       reasons.add(answer instanceof Answer.RowFailure failure ? describe(failure) : mark);
     }
     wide[column] = Values.block(site.function().resultType(), values);

@@ -165,7 +165,10 @@ public sealed interface Term
     }
   }
 
-  /** Why a {@link ModelAnswer} failed, or a mark that its proxy answered, or else NULL. */
+  /**
+   * Why a {@link ModelAnswer} failed, or a mark that its proxy answered, or its source and
+   * confidence, or else NULL.
+   */
   record ModelError(Term call) implements Term {
     @Override
     public SqlType type() {

@@ -6,7 +6,10 @@ import dev.lanternfish.core.model.FusedQuestions;
 import dev.lanternfish.core.model.PromptArgument;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.algebra.Terms;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,27 +30,32 @@ public final class MarkFusedCalls {
   private MarkFusedCalls() {}
 
   public static Rel apply(Rel rel) {
+    if (CallSites.calls(rel).noneMatch(call -> call.site().model().fuseQuestions())) {
+      return rel;
+    }
+    Set<Variable> read =
+        Terms.variables(
+            SharedQueries.nodes(rel).stream().flatMap(node -> Rels.terms(node).stream()).toList());
     Map<Integer, Integer> company = new HashMap<>();
     for (Rel node : SharedQueries.nodes(rel)) {
       if (node instanceof Rel.Calls calls) {
         for (Rel.CallStep step : calls.steps()) {
-          for (Set<Integer> group : groups(step)) {
+          for (Set<Integer> group : groups(step, read)) {
             int others = Math.min(group.size(), FusedQuestions.MOST_PARTS) - 1;
             group.forEach(site -> company.merge(site, others, Math::max));
           }
         }
       }
     }
-    return company.isEmpty()
-        ? rel
-        : CallSites.map(rel, site -> site.withCompany(company.getOrDefault(site.id(), 0)));
+    return CallSites.map(rel, site -> site.withCompany(company.getOrDefault(site.id(), 0)));
   }
 
   /** The ids of the step's sites that may be fused, by their model and text. */
-  private static List<Set<Integer>> groups(Rel.CallStep step) {
+  private static List<Set<Integer>> groups(Rel.CallStep step, Set<Variable> read) {
     Map<List<Object>, Set<Integer>> groups = new LinkedHashMap<>();
     for (Rel.CallValue call : step.calls()) {
-      if (mayBeFused(call)) {
+      // A confidence comes in the column of errors, and is that of the question alone.
+      if (mayBeFused(call) && !(call.site().model().logprobs() && read.contains(call.error()))) {
         groups
             .computeIfAbsent(
                 List.of(call.site().model(), call.arguments().getFirst()), _ -> Sets.newHashSet())

@@ -126,8 +126,13 @@ final class Outcomes {
       return ofBranchTaken(term.arguments(), Outcomes::failed);
     }
     Term inArguments = Logic.or(term.arguments().stream().map(Outcomes::failed).toList());
-    if (term instanceof Term.ModelAnswer) {
-      return Logic.or(List.of(Logic.not(Logic.isNull(new Term.ModelError(term))), inArguments));
+    if (term instanceof Term.ModelAnswer call) {
+      Term marked = Logic.not(Logic.isNull(new Term.ModelError(term)));
+      // An answer's confidence is a mark too.
+      return Logic.or(
+          List.of(
+              call.model().logprobs() ? Logic.and(List.of(Logic.isNull(term), marked)) : marked,
+              inArguments));
     }
     return isStrict(term) ? inArguments : Logic.and(List.of(Logic.isNull(term), inArguments));
   }

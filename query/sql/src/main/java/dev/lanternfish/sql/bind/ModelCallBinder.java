@@ -8,6 +8,7 @@ import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.PromptArgument;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.expr.type.CastContext;
 import dev.lanternfish.plan.logical.Ordering;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -31,6 +32,10 @@ final class ModelCallBinder {
   private static final String CHOICES_ARGUMENT = "choices";
   private static final String ERROR = "ai_error";
   private static final String SOURCE = "ai_source";
+  private static final String CONFIDENCE = "ai_confidence";
+  private static final Set<String> ABOUT_A_CALL = Set.of(ERROR, SOURCE, CONFIDENCE);
+  private static final Set<ModelFunction> RATED =
+      Set.of(ModelFunction.CLASSIFY, ModelFunction.SENTIMENT, ModelFunction.FILTER);
   private static final String SIMILARITY = "ai_similarity";
   private static final String COUNT_TOKENS = "ai_count_tokens";
   private static final Map<String, ModelFunction> FUNCTIONS =
@@ -58,7 +63,8 @@ final class ModelCallBinder {
 
   static boolean isModelFunction(String name) {
     return FUNCTIONS.containsKey(name)
-        || Set.of(ERROR, SOURCE, SIMILARITY, COUNT_TOKENS).contains(name);
+        || ABOUT_A_CALL.contains(name)
+        || Set.of(SIMILARITY, COUNT_TOKENS).contains(name);
   }
 
   Term bind(Call call) {
@@ -82,7 +88,7 @@ final class ModelCallBinder {
           PromptBinder.complete(call, function, positional(call, function), scope);
       return answer(call, function, arguments);
     }
-    if (Set.of(ERROR, SOURCE).contains(call.name())
+    if (ABOUT_A_CALL.contains(call.name())
         && call.arguments().size() == 1
         && call.arguments().getFirst() instanceof Call inner
         && UserCallBinder.of(inner, scope).orElse(null) instanceof UserCallBinder own) {
@@ -94,6 +100,7 @@ final class ModelCallBinder {
     return switch (call.name()) {
       case ERROR -> error(call);
       case SOURCE -> source(call);
+      case CONFIDENCE -> confidence(call);
       case SIMILARITY -> similarity(call);
       default -> countTokens(call);
     };
@@ -121,7 +128,7 @@ final class ModelCallBinder {
     for (String name : call.named().keySet()) {
       boolean known =
           switch (name) {
-            case MODEL_ARGUMENT -> !Set.of(ERROR, SOURCE).contains(call.name());
+            case MODEL_ARGUMENT -> !ABOUT_A_CALL.contains(call.name());
             case AttachmentBinder.ARGUMENT ->
                 function != null && function.modelKind() == Model.Kind.CHAT;
             case CHOICES_ARGUMENT -> function == ModelFunction.GENERATE;
@@ -177,27 +184,46 @@ final class ModelCallBinder {
       return Terms.coalesce(value.arguments().stream().<Term>map(Term.ModelError::new).toList());
     }
     Term reason = new Term.ModelError(answer);
-    return answer.agreement() == null
+    return answer.agreement() == null && !answer.model().logprobs()
         ? reason
         : Terms.choose(List.of(Terms.isNull(answer), reason), Terms.nullOf(SqlType.TEXT));
   }
 
-  private Term source(Call call) {
-    Term value = innerCall(call);
+  private static Term markOf(Term value) {
     Term source =
         value instanceof Term.ModelAnswer answer
             ? Terms.coalesce(
-                List.of(new Term.ModelError(answer), Terms.text(sourceOf(answer.model()))))
+                List.of(new Term.ModelError(answer), Terms.text(answer.model().source())))
             : Terms.text("model");
     return Terms.choose(
         List.of(Terms.not(Terms.isNull(value)), source), Terms.nullOf(SqlType.TEXT));
   }
 
-  private static String sourceOf(Model model) {
-    if (model.fuseQuestions()) {
-      return "fused";
+  /**
+   * Where an answer has a confidence, the mark of its source is followed by a space and the number.
+   * A proxy's mark has none.
+   */
+  private Term confidence(Call call) {
+    if (!(innerCall(call) instanceof Term.ModelAnswer answer)
+        || !RATED.contains(answer.function())) {
+      throw SqlException.unsupported(
+          "ai_confidence of anything but ai_classify, ai_sentiment or ai_filter");
     }
-    return model.packRows() > 1 ? "packed" : "model";
+    if (!answer.model().logprobs() && !typing.isDescribing()) {
+      throw new SqlException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "ai_confidence needs a model with logprobs = true, and \"%s\" is not one"
+              .formatted(answer.model().name()));
+    }
+    Term number = typing.call("substring", markOf(answer), Terms.text(" (.+)"));
+    return typing.cast(number, SqlType.DOUBLE, CastContext.EXPLICIT);
+  }
+
+  private Term source(Call call) {
+    Term value = innerCall(call);
+    return value instanceof Term.ModelAnswer answer && answer.model().logprobs()
+        ? typing.call("substring", markOf(value), Terms.text("^[a-z]+"))
+        : markOf(value);
   }
 
   private Term innerCall(Call call) {

@@ -95,7 +95,8 @@ final class DefinitionTables {
                     .sharingRole()
                     .orElse(row.model().sharing().name().toLowerCase(Locale.ROOT)))
         .number("cache_write_price", row -> row.model().prices().cacheWrite())
-        .bool("fuse_questions", row -> row.model().fuseQuestions());
+        .bool("fuse_questions", row -> row.model().fuseQuestions())
+        .bool("logprobs", row -> row.model().logprobs());
   }
 
   private record ModelRow(ModelEntry entry, Model model) {}

@@ -151,8 +151,9 @@ final class PgFunctions {
         Stream.of(
             scalar("ai_similarity", twoTexts, SqlType.DOUBLE),
             scalar(FileFunctions.READ, twoTexts, SqlType.BYTEA),
-            aboutACall("ai_error"),
-            aboutACall("ai_source")));
+            aboutACall("ai_error", SqlType.TEXT),
+            aboutACall("ai_source", SqlType.TEXT),
+            aboutACall("ai_confidence", SqlType.DOUBLE)));
   }
 
   private static Stream<Declaration> estimates() {
@@ -169,9 +170,9 @@ final class PgFunctions {
             .map(name -> scalar(name, List.of(SqlType.DOUBLE), SqlType.DOUBLE)));
   }
 
-  private static Declaration aboutACall(String name) {
+  private static Declaration aboutACall(String name, SqlType result) {
     return new Declaration(
-        name, FunctionKind.SCALAR, List.of(Declaration.ANY), false, SqlType.TEXT.oid(), false);
+        name, FunctionKind.SCALAR, List.of(Declaration.ANY), false, result.oid(), false);
   }
 
   private static BuiltInTable<Listed> procedures() {

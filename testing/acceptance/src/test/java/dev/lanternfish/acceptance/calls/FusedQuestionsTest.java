@@ -2,6 +2,7 @@ package dev.lanternfish.acceptance.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
@@ -38,7 +39,7 @@ class FusedQuestionsTest {
           "ai_extract(body, ARRAY['answer', 'city'], @)",
           "ai_extract(body, schema => '{\"type\": \"object\", \"properties\": {\"n\": {\"type\": \"integer\"}}}', @)",
           "ai_classify(body, ARRAY['a' || id % 3, 'b'], @)",
-          "ai_summarize(body, max_tokens => 2, @)",
+          "ai_summarize(body, instructions => 'Briefly.', max_tokens => 2, @)",
           "ai_summarize(upper(body), @)",
           "ai_translate(body, 'French', @)",
           "ai_sentiment(ai_summarize(body, @), @)");
@@ -119,16 +120,21 @@ class FusedQuestionsTest {
     sql.run("SET model_cache = 'off'");
     List<?> expected = sql.rows(plain(FIVE) + " ORDER BY id");
     Stats apart = CLUSTER.gateway().reset();
-    Matcher total =
-        Pattern.compile("total: calls \\d+, input tokens (\\d+)")
-            .matcher(sql.rows("EXPLAIN " + fused(FIVE)).toString());
 
     assertThat(sql.rows(fused(FIVE) + " ORDER BY id")).isEqualTo(expected);
 
     assertThat(stats().arrivals).isBetween((long) TEXTS, (long) (1.05 * TEXTS));
     assertThat((double) stats().inputTokens).isLessThan(0.35 * apart.inputTokens);
+    assertThat(explainedTokens(fused(FIVE)) / explainedTokens(plain(FIVE)))
+        .isCloseTo((double) stats().inputTokens / apart.inputTokens, withinPercentage(15));
+  }
+
+  private double explainedTokens(String query) throws SQLException {
+    Matcher total =
+        Pattern.compile("total: calls \\d+, input tokens (\\d+)")
+            .matcher(sql.rows("EXPLAIN " + query).toString());
     assertThat(total.find()).isTrue();
-    assertThat(Double.parseDouble(total.group(1)) / stats().inputTokens).isBetween(0.8, 1.2);
+    return Double.parseDouble(total.group(1));
   }
 
   @Test

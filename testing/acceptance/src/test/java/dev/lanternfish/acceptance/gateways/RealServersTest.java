@@ -2,6 +2,7 @@ package dev.lanternfish.acceptance.gateways;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
@@ -113,6 +114,38 @@ class RealServersTest {
           .asString()
           .contains("input_too_long");
     }
+  }
+
+  /** The toy model gives its label one token, whose probability follows from its weights. */
+  @Test
+  void llamaCppGivesAConfidenceAndAnswersFusedQuestions() throws Exception {
+    try (RealServer llama = RealServer.llamaCpp(directory, "--parallel 1 --ctx-size 2048")) {
+      sql.run("CREATE GATEWAY rated WITH (url = '%s', max_in_flight = 1)".formatted(llama.url()));
+      sql.run(
+          "CREATE MODEL rated WITH (gateway = 'rated', logprobs = true, fuse_questions = true)");
+      String mood = "ai_sentiment('a ticket', model => 'rated')";
+      String late = "ai_filter('a ticket', 'Late?', model => 'rated')";
+      assertThat(sql.rows("SELECT %s, %s".formatted(mood, late))).hasToString("[[neutral, t]]");
+      assertThat(sql.number("SELECT ai_confidence(%s)".formatted(mood)))
+          .isCloseTo(probabilityOf("\"neutral\""), withinPercentage(1));
+      assertThat(sql.number("SELECT ai_confidence(%s)".formatted(late)))
+          .isCloseTo(probabilityOf("true"), withinPercentage(1));
+      assertThat(
+              sql.number("SELECT ai_confidence(%s)".formatted(mood.replace("a ticket", "alone"))))
+          .isCloseTo(probabilityOf("\"neutral\""), withinPercentage(1));
+      assertThat(
+              sql.number(
+                  "SELECT count(*) FROM system.queries WHERE sql LIKE '%rated%' AND calls = 1"))
+          .isEqualTo(2);
+    }
+  }
+
+  /** A word scores a hundredth of its length, five blanks score -1, and 255 other tokens 0. */
+  private static double probabilityOf(String word) {
+    double norm = Math.sqrt(320);
+    double words =
+        IntStream.of(4, 10, 9, 8, 4).mapToDouble(length -> Math.exp(norm * length / 100)).sum();
+    return Math.exp(norm * word.length() / 100) / (255 + words);
   }
 
   @Test
