@@ -81,8 +81,8 @@ public abstract class Call extends Chain.Element<Call> {
   /** Its packed answer, which waits for comparison. */
   @Nullable SpotCheck spotCheck;
 
-  /** Null unless it may share a request with other questions about its text. */
-  Fusion.@Nullable Part part;
+  /** Whether its latest request was another question's about its text, which hedges it. */
+  boolean rides;
 
   /** Null unless it has attachments. */
   Input.@Nullable Size attached;

@@ -18,6 +18,7 @@ import dev.lanternfish.gateway.provider.Result;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +35,7 @@ final class FusedRequests {
   private static final long LONGEST_REST = SECONDS.toNanos(5);
 
   private final SharedSite site;
+  private final Fusion fusion;
   private final Model model;
   private final RemoteModel remote;
   private final TokenUse tokens;
@@ -41,8 +43,14 @@ final class FusedRequests {
   private @Nullable Map<List<Question>, Prompt> prompts;
 
   FusedRequests(
-      SharedSite site, Model model, RemoteModel remote, TokenUse tokens, CallGroup.Listener route) {
+      SharedSite site,
+      Fusion fusion,
+      Model model,
+      RemoteModel remote,
+      TokenUse tokens,
+      CallGroup.Listener route) {
     this.site = site;
+    this.fusion = fusion;
     this.model = model;
     this.remote = remote;
     this.tokens = tokens;
@@ -51,7 +59,10 @@ final class FusedRequests {
 
   /** Null if the call has no company that can go now. */
   @Nullable CallGroup requestFor(Call first, SiteTally.Purpose purpose) {
-    List<Call> parts = site.fusion().partsWith(first);
+    if (site.callSite().company() == 0) {
+      return null;
+    }
+    List<Call> parts = fusion.callsWith(first);
     if (parts.size() == 1) {
       return null;
     }
@@ -84,14 +95,18 @@ final class FusedRequests {
   }
 
   /** Any request of the route has left. A call that has gone alone is judged alone. */
-  static void sent(CallGroup group, long now) {
-    for (Call call : group.parts) {
-      if (call.part instanceof Fusion.Part part) {
+  void sent(CallGroup group, long now) {
+    if (site.callSite().company() > 0) {
+      for (Fusion.Part part : openParts(group)) {
         part.goesAlone |= !group.isFused();
-        part.rides = call != group.calls.getFirst();
-        part.site.noteAsked(call, now);
+        part.call.rides = part.call != group.calls.getFirst();
+        part.site.noteAsked(part.call, now);
       }
     }
+  }
+
+  private List<Fusion.Part> openParts(CallGroup group) {
+    return group.parts.stream().flatMap(call -> Stream.ofNullable(fusion.partOf(call))).toList();
   }
 
   /** A call that is left as it was goes back to the head of its site's queue. */
@@ -101,7 +116,7 @@ final class FusedRequests {
         monitor.replied(group, now);
         // A cap is learned only for the site's own question.
         tokens.observe(group.load(), 1, 0, reply.usage());
-        site.fusion().replied(deliver(group, reply));
+        fusion.replied(deliver(group, reply));
       }
       case Outcome.Reworded _ -> {}
       case Outcome.Throttled(Duration retryAfter, String detail, _) -> {
@@ -113,8 +128,8 @@ final class FusedRequests {
       }
       case Outcome.Transient fault -> faulted(group, fault, monitor, now);
       default -> {
-        site.fusion().replied(false);
-        group.parts.forEach(call -> Fusion.Part.of(call).goesAlone = true);
+        fusion.replied(false);
+        openParts(group).forEach(part -> part.goesAlone = true);
       }
     }
   }
@@ -122,8 +137,7 @@ final class FusedRequests {
   /** Most faults are chance, but one that the text causes must be met alone to fail its row. */
   private void faulted(CallGroup group, Outcome.Transient fault, Monitor monitor, long now) {
     monitor.faulted(group, fault.cause(), fault.detail(), now);
-    for (Call call : group.parts) {
-      Fusion.Part part = Fusion.Part.of(call);
+    for (Fusion.Part part : openParts(group)) {
       part.goesAlone |= ++part.faults >= MOST_FAULTS;
     }
     rest(group, fault.retryAfter());
@@ -131,27 +145,33 @@ final class FusedRequests {
 
   /** The parts wake together, and so are fused again. */
   private void rest(CallGroup group, Duration retryAfter) {
-    List<Call> idle =
-        group.parts.stream()
-            .filter(call -> call.state == Call.State.SENT && call.ownRequests == 0)
+    List<Fusion.Part> idle =
+        openParts(group).stream()
+            .filter(part -> part.call.state == Call.State.SENT && part.call.ownRequests == 0)
             .toList();
-    idle.forEach(call -> Fusion.Part.of(call).site.calls().move(call, Call.State.RESTING));
+    idle.forEach(part -> part.site.calls().move(part.call, Call.State.RESTING));
     long nanos =
         Math.min(retryAfter.toNanos(), LONGEST_REST)
             + site.loop().random().nextLong(SHORTEST_REST, 2 * SHORTEST_REST);
     site.loop().schedule(() -> idle.forEach(FusedRequests::wake), nanos);
   }
 
-  private static void wake(Call call) {
-    Fusion.Part part = Fusion.Part.of(call);
-    if (call.state == Call.State.RESTING) {
-      part.site.calls().retry(call);
+  private static void wake(Fusion.Part part) {
+    if (part.call.state == Call.State.RESTING) {
+      part.site.calls().retry(part.call);
       part.wakeSite.run();
     }
   }
 
+  /** The statement that sent the request has ended. */
+  void inherited(CallGroup group, Outcome outcome) {
+    if (outcome instanceof Outcome.Answered reply) {
+      var _ = deliver(group, reply);
+    }
+  }
+
   /** Gives each part its answer. Says whether any had one. */
-  static boolean deliver(CallGroup group, Outcome.Answered reply) {
+  private boolean deliver(CallGroup group, Outcome.Answered reply) {
     var asked = (FusedQuestions) group.prompt().question().shape();
     List<byte @Nullable []> values =
         reply.results().getFirst() instanceof Result.Value(byte[] all) ? asked.split(all) : null;
@@ -159,14 +179,16 @@ final class FusedRequests {
     boolean any = false;
     for (int i = 0; i < group.parts.size(); i++) {
       Call call = group.parts.get(i);
-      Fusion.Part part = Fusion.Part.of(call);
+      Fusion.Part part = fusion.partOf(call);
       byte[] value = values == null ? null : values.get(i);
       if (value == null || mayHoldThought(model, call, value)) {
-        part.goesAlone = true;
+        if (part != null) {
+          part.goesAlone = true;
+        }
         continue;
       }
       any = true;
-      if (!group.isInherited()) {
+      if (part != null) {
         part.site.standing().replied();
         part.site.standing().gotValue(requireNonNull(call.askedIn));
         part.site.failedRows().valueBought();

@@ -129,8 +129,7 @@ final class Packer {
           prompt,
           purpose);
     }
-    if (first.part != null
-        && fused.requestFor(first, purpose) instanceof CallGroup together
+    if (fused.requestFor(first, purpose) instanceof CallGroup together
         && sender.weight(together.load()) <= heaviest) {
       return together;
     }

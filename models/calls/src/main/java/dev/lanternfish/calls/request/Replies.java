@@ -67,9 +67,7 @@ final class Replies {
 
   /** Only values are taken from another statement's request, and none that needs a check. */
   static void inherited(CallGroup group, Outcome outcome) {
-    if (outcome instanceof Outcome.Answered answered && group.isFused()) {
-      FusedRequests.deliver(group, answered);
-    } else if (outcome instanceof Outcome.Answered answered
+    if (outcome instanceof Outcome.Answered answered
         && !isCutShort(group, outcome)
         && group.check == null) {
       for (int i = 0; i < group.calls.size(); i++) {

@@ -92,6 +92,7 @@ final class RouteQueue
       Model model,
       Sender sender,
       RemoteModel remote,
+      Fusion fusion,
       Runnable onChange) {
     this.site = site;
     this.siblings = siblings;
@@ -106,7 +107,7 @@ final class RouteQueue
         new FailureAttribution(
             site.loop(), calls, evidence, monitor, site.failedRows(), site.host()::fail, onChange);
     packs = new CheckedPacks(site, remote);
-    fused = new FusedRequests(site, model, remote, tokens, this);
+    fused = new FusedRequests(site, fusion, model, remote, tokens, this);
     packer =
         new Packer(
             model, remote, tokens, packs, site.account(), sender, site.attachments(), fused, this);
@@ -526,7 +527,7 @@ final class RouteQueue
     names.sent(group);
     cuts.sent(group);
     sight.sent(group, now);
-    FusedRequests.sent(group, now);
+    fused.sent(group, now);
     for (Call call : group.calls) {
       site.stragglers().endReplacement(call);
       site.attachments().release(call);
@@ -569,7 +570,9 @@ final class RouteQueue
         group,
         breaksSilence(group, outcome, now),
         answered && now - group.sentAt < tally().hedgeAfterNanos());
-    if (group.isInherited()) {
+    if (group.isInherited() && group.isFused()) {
+      fused.inherited(group, outcome);
+    } else if (group.isInherited()) {
       Replies.inherited(group, outcome);
     } else if (group.isFused()) {
       endFused(group, outcome, now);

@@ -21,8 +21,7 @@ record SharedSite(
     FailedRows failedRows,
     Stragglers stragglers,
     AuditReserve reserve,
-    SiteAttachments attachments,
-    Fusion fusion) {
+    SiteAttachments attachments) {
   void noteAsked(Call call, long now) {
     if (call.askedIn == null) {
       call.askedIn = standing.run.periodOf(now);

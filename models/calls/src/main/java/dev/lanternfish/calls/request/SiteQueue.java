@@ -43,6 +43,7 @@ public final class SiteQueue {
   private final SiteTally tally;
   private final Senders senders;
   private final Function<Model, RemoteModel> remotes;
+  private final Fusion fusion;
   private final QueueHost host;
   private final Calls calls = new Calls();
   private final Standing standing;
@@ -89,8 +90,8 @@ public final class SiteQueue {
             failedRows,
             stragglers,
             reserve,
-            attachments,
-            fusion);
+            attachments);
+    this.fusion = fusion;
     use(pool);
     tally.watch(this::health);
     senders.startTicking(tick);
@@ -111,6 +112,7 @@ public final class SiteQueue {
             model,
             senders.of(route.gateway()),
             remotes.apply(model),
+            fusion,
             this::attributionChanged);
     if (question != null) {
       opened.probes.promptOf(question);
@@ -176,13 +178,13 @@ public final class SiteQueue {
   /** Takes note of a call that is about to be looked up, if it may share a request. */
   public void expect(Call call, Supplier<byte[]> text) {
     if (site.callSite().company() > 0) {
-      site.fusion().add(call, site, () -> routes.all().forEach(RouteQueue::wake), text.get());
+      fusion.add(call, site, () -> routes.all().forEach(RouteQueue::wake), text.get());
     }
   }
 
   /** Says whether a call that must be bought waits for others about its text, until it hears. */
   public boolean awaitsCompany(Call call, Runnable proceed) {
-    return call.part != null && site.fusion().holds(call, proceed);
+    return site.callSite().company() > 0 && fusion.holds(call, proceed);
   }
 
   /** Takes a call that has no stored answer. */
@@ -298,8 +300,8 @@ public final class SiteQueue {
     stragglers.forget(call);
     reserve.forget(call);
     attachments.release(call);
-    if (call.part != null) {
-      site.fusion().remove(call);
+    if (site.callSite().company() > 0) {
+      fusion.remove(call);
     }
   }
 

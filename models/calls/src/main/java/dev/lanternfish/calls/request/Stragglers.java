@@ -97,7 +97,7 @@ final class Stragglers {
         && call.state == Call.State.SENT
         && call.hedges < MOST_HEDGES
         && !call.inFlexTier
-        && !(call.part instanceof Fusion.Part part && part.rides && call.ownRequests > 0)
+        && !(call.rides && call.ownRequests > 0)
         && call.isWanted()
         && !call.hasReply();
   }
