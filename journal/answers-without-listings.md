@@ -5,7 +5,7 @@
 A relay before MinIO counted what 24 workers asked of it (27c4eb4b, one run on a busy machine). After 12 owners became 24, stored answers made 62,640 requests in under six minutes, 14,345 of them listings, and one query waited 120 s. Three things met:
 
 - Every merge wrote a run for each owner, and every owner then listed the folder until two listings agreed. While 24 workers write, they seldom do.
-- A merge deleted its inputs at once. The S3 client doubts a 404 for 20 s, since MinIO gives false ones, so a reader of a merged file stood still for that long.
+- A merge deleted its inputs at once, so a load that met one began again, with more listings.
 - Each owner uploaded a segment a second for each model, however few answers it had.
 
 The manifest named a segment only once its series was finished, so a lost one went unnoticed for ten minutes ([Z5200](bugs/Z5200-unrecorded-answers-are-not-missed.md)).

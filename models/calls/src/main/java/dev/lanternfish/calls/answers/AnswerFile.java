@@ -48,6 +48,11 @@ record AnswerFile(String key, Segment.Name name, long size) {
     return CacheNamespace.isRun(key);
   }
 
+  /** Takes a key that a read did not find. A store may wrongly deny a file for a while. Blocks. */
+  static boolean isMissing(ObjectStore store, String key) {
+    return store.find(key, () -> store.stat(key)).isEmpty();
+  }
+
   ObjectStore.Listed listed() {
     return new ObjectStore.Listed(key, size, Instant.EPOCH);
   }

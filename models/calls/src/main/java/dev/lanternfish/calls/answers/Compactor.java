@@ -8,6 +8,7 @@ import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
@@ -209,9 +210,12 @@ final class Compactor {
       if (named.length == 0 || StoreException.isUnclear(e)) {
         throw e;
       }
-      if (manifests.read(namespace).names(named[0])) {
-        LOG.warn("a file of answers is left as it is: {}", e.getMessage());
+      boolean denied = e.state() == SqlState.UNDEFINED_FILE;
+      if (!manifests.read(namespace).names(named[0])
+          || (denied && !AnswerFile.isMissing(store, named[0]))) {
+        throw e;
       }
+      LOG.warn("a file of answers is left as it is: {}", e.getMessage());
       return named;
     }
   }

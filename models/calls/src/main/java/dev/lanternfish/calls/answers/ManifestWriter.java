@@ -43,7 +43,7 @@ final class ManifestWriter {
 
   private static final Duration BETWEEN_SWEEPS = Duration.ofMinutes(10);
 
-  /** Workers may read a removed file for so long, since a request for a deleted one is slow. */
+  /** A removed file stays so long, for the workers that have yet to hear of its successors. */
   static final Duration GRACE = Duration.ofSeconds(30);
 
   private static final int MOST_VERSIONS = 24;

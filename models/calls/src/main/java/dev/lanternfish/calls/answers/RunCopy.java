@@ -30,14 +30,13 @@ final class RunCopy implements AutoCloseable {
   /** Each page there is the offsets of its answers and of their end, and then the answers. */
   private @Nullable SparseFile pageFile;
 
-  private final long[] pageOffsets;
+  private long[] pageOffsets = new long[0];
   private volatile long pageBytes;
   private boolean closed;
 
   RunCopy(RunDirectory directory, Path folder) {
     this.directory = directory;
     this.folder = folder;
-    pageOffsets = new long[directory.pages.size()];
     blockOffsets = new long[directory.blocks.size() + 1];
     for (int i = 0; i < directory.blocks.size(); i++) {
       blockOffsets[i + 1] = blockOffsets[i] + directory.blocks.get(i).bytes();
@@ -147,6 +146,7 @@ final class RunCopy implements AutoCloseable {
     }
     if (pageFile == null) {
       pageFile = new SparseFile(folder);
+      pageOffsets = new long[directory.pages.size()];
     }
     pageFile.write(pageBytes, out.putInt(out.limit()).array());
     pageOffsets[page] = pageBytes;

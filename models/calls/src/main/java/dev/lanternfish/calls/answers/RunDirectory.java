@@ -4,11 +4,16 @@ import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
+import java.nio.file.Path;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * The layout of a run: a file of answers in the order of their {@linkplain #position positions}.
@@ -20,6 +25,10 @@ import java.util.List;
 final class RunDirectory {
   private static final int BITS_IN_SHARD = 53;
   private static final int TRAILER_BYTES = 2 * Integer.BYTES;
+  private static final int FIRST_PAGE = Records.HEADER_BYTES + Integer.BYTES;
+
+  /** A larger directory is kept in a scratch file, since a billion answers have 80 MB of them. */
+  private static final int HEAP_BYTES = 128 << 10;
 
   /**
    * Consecutive answers of one shard. No two pages share a position.
@@ -54,19 +63,70 @@ final class RunDirectory {
   final List<IndexBlock> blocks;
   final long newestMillis;
   final long firstExpiryMillis;
-  private final long[] lastPositions;
+
+  /** The directory as the file has it. A page is decoded whenever it is needed. */
+  private final ByteBuffer record;
+
   private final int[] firstPageOfShard = new int[ShardAssignment.SHARDS + 1];
 
-  RunDirectory(
-      List<Page> pages, List<IndexBlock> blocks, long newestMillis, long firstExpiryMillis) {
-    this.pages = pages;
-    this.blocks = blocks;
-    this.newestMillis = newestMillis;
-    this.firstExpiryMillis = firstExpiryMillis;
-    lastPositions = pages.stream().mapToLong(Page::last).toArray();
-    pages.forEach(page -> firstPageOfShard[shardOf(page.first()) + 1]++);
+  private RunDirectory(ByteBuffer record) {
+    this.record = record;
+    int count = record.getInt(Records.HEADER_BYTES);
+    pages =
+        new AbstractList<>() {
+          @Override
+          public Page get(int number) {
+            return pageAt(FIRST_PAGE + Objects.checkIndex(number, count) * Page.BYTES);
+          }
+
+          @Override
+          public int size() {
+            return count;
+          }
+        };
+    ByteBuffer in = record.duplicate().position(FIRST_PAGE + count * Page.BYTES);
+    blocks =
+        Stream.generate(() -> new IndexBlock(in.getLong(), in.getInt()))
+            .limit(in.getInt())
+            .toList();
+    newestMillis = in.getLong();
+    firstExpiryMillis = in.getLong();
+
+    for (int page = 0; page < count; page++) {
+      firstPageOfShard[shardOf(lastPosition(page)) + 1]++;
+    }
     for (int shard = 0; shard < ShardAssignment.SHARDS; shard++) {
       firstPageOfShard[shard + 1] += firstPageOfShard[shard];
+    }
+  }
+
+  private Page pageAt(int at) {
+    int counts = at + 3 * Long.BYTES;
+    return new Page(
+        record.getLong(at),
+        record.getLong(at + Long.BYTES),
+        record.getLong(at + 2 * Long.BYTES),
+        record.getInt(counts),
+        record.getInt(counts + Integer.BYTES),
+        record.getInt(counts + 2 * Integer.BYTES),
+        record.getInt(counts + 3 * Integer.BYTES),
+        record.get(counts + 4 * Integer.BYTES) == 1);
+  }
+
+  private long lastPosition(int page) {
+    return record.getLong(FIRST_PAGE + page * Page.BYTES + Long.BYTES);
+  }
+
+  /** The same directory, off the heap if it is large and the folder's disk takes it. */
+  RunDirectory keptIn(Path folder) {
+    if (record.limit() <= HEAP_BYTES) {
+      return this;
+    }
+    try (var file = new SparseFile(folder)) {
+      file.write(0, record.array());
+      return new RunDirectory(file.mapWhileReachable());
+    } catch (IOException | UncheckedIOException e) {
+      return this;
     }
   }
 
@@ -88,17 +148,32 @@ final class RunDirectory {
   int pageOf(long position) {
     int shard = shardOf(position);
     int end = firstPageOfShard[shard + 1];
-    int found = Arrays.binarySearch(lastPositions, firstPageOfShard[shard], end, position);
-    int page = found < 0 ? -found - 1 : found;
+    int page = firstPageOfShard[shard];
+    for (int above = end; page < above; ) {
+      int middle = (page + above) >>> 1;
+      if (lastPosition(middle) < position) {
+        page = middle + 1;
+      } else {
+        above = middle;
+      }
+    }
     return page < end && pages.get(page).first() <= position ? page : -1;
   }
 
   List<Page> pagesOf(BitSet shards) {
-    return pages.stream().filter(page -> shards.get(shardOf(page.first()))).toList();
+    return shards.stream()
+        .mapToObj(shard -> pages.subList(firstPageOfShard[shard], firstPageOfShard[shard + 1]))
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** All that follows the last index block. */
   byte[] encode() {
+    return encode(pages, blocks, newestMillis, firstExpiryMillis);
+  }
+
+  static byte[] encode(
+      List<Page> pages, List<IndexBlock> blocks, long newestMillis, long firstExpiryMillis) {
     int length =
         Records.HEADER_BYTES
             + 2 * Long.BYTES
@@ -122,39 +197,26 @@ final class RunDirectory {
   static RunDirectory read(ObjectStore store, ObjectStore.Listed file) {
     long end = file.size() - TRAILER_BYTES;
     if (end > 0) {
-      ByteBuffer lengths = ByteBuffer.wrap(Records.fetch(store, file, end, TRAILER_BYTES));
+      // This is mostly enough for one copy: a page for each shard, and one for each 30 KB.
+      int guess =
+          (int) Math.min(file.size(), (ShardAssignment.SHARDS + 64 + end / 30_000) * Page.BYTES);
+      byte[] tail = Records.fetch(store, file, file.size() - guess, guess);
+      ByteBuffer lengths = ByteBuffer.wrap(tail).position(guess - TRAILER_BYTES);
       for (long copy = 1; copy <= 2; copy++) {
         int length = lengths.getInt();
         // The directory is far smaller than that, so a damaged length cannot fill the heap.
         if (length > 0 && 2L * length <= end && length < (1 << 20) + end / 256) {
-          byte[] record = Records.fetch(store, file, end - copy * length, length);
+          long inTail = guess - TRAILER_BYTES - copy * length;
+          byte[] record =
+              inTail >= 0
+                  ? Arrays.copyOfRange(tail, (int) inTail, (int) inTail + length)
+                  : Records.fetch(store, file, end - copy * length, length);
           if (Records.is(Records.Kind.DIRECTORY, record)) {
-            return decode(ByteBuffer.wrap(record).position(Records.HEADER_BYTES));
+            return new RunDirectory(ByteBuffer.wrap(record));
           }
         }
       }
     }
     throw StoreException.damaged(store.uri(file.key()), null);
-  }
-
-  private static RunDirectory decode(ByteBuffer in) {
-    List<Page> pages = new ArrayList<>();
-    for (int left = in.getInt(); left > 0; left--) {
-      pages.add(
-          new Page(
-              in.getLong(),
-              in.getLong(),
-              in.getLong(),
-              in.getInt(),
-              in.getInt(),
-              in.getInt(),
-              in.getInt(),
-              in.get() == 1));
-    }
-    List<IndexBlock> blocks = new ArrayList<>();
-    for (int left = in.getInt(); left > 0; left--) {
-      blocks.add(new IndexBlock(in.getLong(), in.getInt()));
-    }
-    return new RunDirectory(pages, blocks, in.getLong(), in.getLong());
   }
 }

@@ -135,7 +135,8 @@ final class RunReader implements AutoCloseable {
       if (open == null) {
         open =
             new RunCopy(
-                unlessMissing(() -> file.read(store, whole -> RunDirectory.read(store, whole))),
+                unlessMissing(() -> file.read(store, whole -> RunDirectory.read(store, whole)))
+                    .keptIn(cache.folder),
                 cache.folder);
         copy = open;
         if (closed) {
@@ -211,7 +212,9 @@ final class RunReader implements AutoCloseable {
     try {
       return read.get();
     } catch (StoreException e) {
-      throw e.state() == SqlState.UNDEFINED_FILE ? new MissingRun(store.uri(file.key())) : e;
+      throw e.state() == SqlState.UNDEFINED_FILE
+          ? new MissingRun(file.key(), store.uri(file.key()))
+          : e;
     }
   }
 

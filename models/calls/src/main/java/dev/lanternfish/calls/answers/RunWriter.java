@@ -54,7 +54,7 @@ final class RunWriter {
   long finish() {
     writePage();
     writeIndexBlock();
-    write(new RunDirectory(pages, blocks, newestMillis, firstExpiryMillis).encode());
+    write(RunDirectory.encode(pages, blocks, newestMillis, firstExpiryMillis));
     upload.finish();
     return offset;
   }

@@ -230,12 +230,19 @@ final class Runs implements AutoCloseable {
       } catch (StoreException | MissingRun e) {
         // Only a run that the newest manifest still names is missing.
         refresh();
-        if (view.runs().equals(tried.runs())) {
-          if (e instanceof MissingRun && Retirements.isMarked(store, namespace)) {
+        if (!view.runs().equals(tried.runs())) {
+          continue;
+        }
+        if (e instanceof MissingRun missing) {
+          if (Retirements.isMarked(store, namespace)) {
             return new HashMap<>(known);
           }
-          throw e;
+          if (!AnswerFile.isMissing(store, missing.key)) {
+            throw StoreException.unclear(
+                "the store denied that it has " + store.uri(missing.key), null);
+          }
         }
+        throw e;
       }
     }
   }

@@ -183,18 +183,23 @@ final class SegmentLoader implements NamespaceGate.Loader {
    */
   private boolean passOverMissing() {
     Manifest manifest = runs.of(namespace).refresh();
-    boolean erased = Retirements.isMarked(store, namespace);
+    if (Retirements.isMarked(store, namespace)) {
+      segmentsLeft.addAndGet(-absent.size());
+      return false;
+    }
     boolean lacksReplacements = false;
     for (AnswerFile segment : absent) {
-      if (erased || (manifest.names(segment.key()) && !segment.name().replaces())) {
-        segmentsLeft.decrementAndGet();
-      } else {
-        lacksReplacements |= manifest.names(segment.key());
-      }
-      if (!erased && manifest.names(segment.key()) && reported.add(segment.key())) {
-        LOG.warn(
-            "answers are missing: {}",
-            StoreException.missing(store.uri(segment.key())).getMessage());
+      if (manifest.names(segment.key()) && AnswerFile.isMissing(store, segment.key())) {
+        if (segment.name().replaces()) {
+          lacksReplacements = true;
+        } else {
+          segmentsLeft.decrementAndGet();
+        }
+        if (reported.add(segment.key())) {
+          LOG.warn(
+              "answers are missing: {}",
+              StoreException.missing(store.uri(segment.key())).getMessage());
+        }
       }
     }
     return lacksReplacements;

@@ -90,7 +90,9 @@ final class SeriesReader {
     try {
       var _ = segment.read(store, file -> new SegmentReader(store, file).entries(shards, reader));
     } catch (StoreException e) {
-      if (e.state() != SqlState.UNDEFINED_FILE || !runs().refresh().names(segment.key())) {
+      if (e.state() != SqlState.UNDEFINED_FILE
+          || !runs().refresh().names(segment.key())
+          || !AnswerFile.isMissing(store, segment.key())) {
         throw e;
       }
     }

@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -33,6 +34,11 @@ final class SparseFile implements AutoCloseable {
   /** Touch only what was written before: elsewhere, a full disk would be a fault of memory. */
   MemorySegment map(long bytes) throws IOException {
     return channel.map(FileChannel.MapMode.READ_WRITE, 0, bytes, arena);
+  }
+
+  /** All of it. That outlasts {@link #close}, until the collector frees it. */
+  ByteBuffer mapWhileReachable() throws IOException {
+    return channel.map(FileChannel.MapMode.READ_ONLY, 0, channel.size());
   }
 
   @Override

@@ -225,6 +225,20 @@ class AnswerStoreTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatTheStoreWronglyDeniesIsNotMissing(boolean compacted) {
+    List<Entry> entries = samples.entries(50, 100);
+    var _ = compacted ? inARun(entries) : store.addSegment(entries);
+    try (Worker worker = start("a", LARGE_DISK)) {
+      store.denials.set(2);
+      worker.find(samples.entries(1, 1));
+      store.denials.set(2);
+
+      assertThat(worker.find(entries)).isEqualTo(entries);
+    }
+  }
+
   @Test
   void runsWithoutAManifestGetOneWhenTheyAreUsed() {
     List<Entry> entries = inARun(samples.entries(5, 100));

@@ -41,14 +41,14 @@ class RunsTest {
   @TempDir private Path folder;
 
   @Test
-  void aNewOwnerNeedsFourReadsForItsFirstAnswerAndThenNoneForAMiss() {
+  void aNewOwnerNeedsThreeReadsForItsFirstAnswerAndThenNoneForAMiss() {
     List<Entry> entries = upload(samples.entries(200_000, 3));
     compactAll(NOW);
     try (RunCache cache = cache(1 << 30)) {
       Runs runs = cache.of(NAMESPACE);
       store.reads.set(0);
       assertThat(found(runs, entries.subList(0, 1))).hasSize(1);
-      assertThat(store.reads).hasValue(4);
+      assertThat(store.reads).hasValue(3);
 
       runs.warm(Segment.allShards());
       assertThat(samples.entries(5000, 3)).allMatch(miss -> runs.find(miss.key(), 0) == null);
@@ -101,6 +101,28 @@ class RunsTest {
         assertThat(found(cache.of(NAMESPACE), old)).isEmpty();
       }
     }
+  }
+
+  @Test
+  void aDirectoryThatIsKeptOffTheHeapFindsEveryAnswer() {
+    // Each of these takes a page.
+    List<Entry> entries = samples.entries(5000, 1);
+    List<RunDirectory.Page> pages =
+        entries.stream()
+            .mapToLong(Entry::position)
+            .sorted()
+            .mapToObj(at -> new RunDirectory.Page(at, at, at % 1000, 65, 1, 0, 0, true))
+            .toList();
+    store.put("run", RunDirectory.encode(pages, List.of(), NOW, NOW + DAY));
+
+    RunDirectory directory =
+        RunDirectory.read(store, store.stat("run").orElseThrow()).keptIn(folder);
+
+    assertThat(directory.pagesOf(Segment.allShards())).isEqualTo(pages);
+    assertThat(pages)
+        .allMatch(page -> directory.pages.get(directory.pageOf(page.first())).equals(page));
+    assertThat(pages).allMatch(page -> directory.pageOf(page.first() + 1) == -1);
+    assertThat(folder).isEmptyDirectory();
   }
 
   @Test
@@ -298,9 +320,6 @@ class RunsTest {
         Stream.iterate(0, n -> n + 1).limit(Manifest.MOST_REMOVED).map(n -> "file " + n).toList();
     Manifest largest = Manifest.first(List.of(), NOW).with(List.of(Change.of(most, removed, 0)));
 
-    System.out.printf(
-        "%d files, %d bytes, written %.1f times%n",
-        most.size(), ManifestFile.seal(largest).length, (double) written / segments / segmentBytes);
     assertThat(most).hasSizeLessThan(200);
     assertThat(most)
         .filteredOn(file -> file.isRun() && file.name().shards().get(0))

@@ -10,6 +10,10 @@ import java.util.concurrent.atomic.AtomicInteger;
 /** A store that can refuse writes or reads, and that counts the reads. */
 final class WatchedStore extends InMemoryStore {
   final AtomicInteger reads = new AtomicInteger();
+
+  /** So many reads are wrongly told that their file does not exist, as MinIO can do. */
+  final AtomicInteger denials = new AtomicInteger();
+
   volatile boolean refusesWrites;
   volatile boolean refusesReads;
   volatile boolean refusesAnswers;
@@ -60,6 +64,9 @@ final class WatchedStore extends InMemoryStore {
     Uninterruptibles.sleepUninterruptibly(readTime);
     if (refusesReads || key.equals(unreadableKey)) {
       throw StoreException.unclear("the store is down", null);
+    }
+    if (denials.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
+      throw StoreException.missing(uri(key));
     }
     return super.open(key);
   }
