@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -37,6 +38,12 @@ final class InboundLane implements AskPage.Lane {
 
   /** A question is kept as it came, and in the forms in which it may be sent. */
   private static final int COPIES_OF_A_QUESTION = 3;
+
+  /** An asker that has sent nothing for so long is not sending an ask for each answer. */
+  private static final long QUIET_NANOS = MILLISECONDS.toNanos(150);
+
+  /** An asker whose lanes have had no more asks than this has no long queue to top up. */
+  private static final int FEW_ASKS = 32;
 
   /** The memory of a question that rows bring after the lane's first, charged while it has asks. */
   private static final class QuestionMemory {
@@ -89,6 +96,9 @@ final class InboundLane implements AskPage.Lane {
   private boolean changed;
   private int heldFrames;
   private int heldDepartures;
+  private long asksInAll;
+  private long lastAskedAt;
+  private boolean hurried;
 
   InboundLane(Frame.Open open, Reply link, Flight.Table flights, Loop loop, Flusher flusher) {
     this.flights = flights;
@@ -127,6 +137,9 @@ final class InboundLane implements AskPage.Lane {
   }
 
   void ask(OwnedSite own, int askId, CallKey key, @Nullable Slice text) {
+    if (++asksInAll <= FEW_ASKS) {
+      lastAskedAt = loop.nanos();
+    }
     int textBytes = text == null ? 0 : text.length();
     if (asksOfQuestion++ == 0
         || !flights.stores
@@ -202,7 +215,21 @@ final class InboundLane implements AskPage.Lane {
   @Override
   public void answer(int askId, Result result, Frame.Source source, Room.Share share) {
     link.answer(new Frame.Answered(id, askId, source, result), share);
-    flushLink(++heldFrames, asks.size() + asksInPages);
+    int open = asks.size() + asksInPages;
+    heldFrames++;
+    flushLink(open > 0 && awaitsAll() ? 0 : heldFrames, open);
+  }
+
+  /**
+   * Whether its few answers may wait for company. Each message of them costs a replica's round trip
+   * too. The last is never held, so a query that needs them all loses no time.
+   */
+  private boolean awaitsAll() {
+    return isSmall() && !hurried && loop.nanos() - lastAskedAt > QUIET_NANOS;
+  }
+
+  private boolean isSmall() {
+    return asksInAll <= FEW_ASKS && Epoch.isCentral(epoch);
   }
 
   @Override
@@ -245,6 +272,7 @@ final class InboundLane implements AskPage.Lane {
   }
 
   void hurry(int askId) {
+ hurried = true;
     dissolvePages();
     if (asks.get(askId) instanceof Ask ask && !ask.entering) {
       ask.interest().hurry();
@@ -337,7 +365,12 @@ final class InboundLane implements AskPage.Lane {
       if (!hasDeparted) {
         hasDeparted = true;
         departed++;
-        flushLink(++heldDepartures, Flusher.URGENT_SHARE * (asks.size() - departed));
+        heldDepartures++;
+        if (isSmall()) {
+          flushLink(0, 1);
+        } else {
+          flushLink(heldDepartures, Flusher.URGENT_SHARE * (asks.size() - departed));
+        }
       }
     }
 

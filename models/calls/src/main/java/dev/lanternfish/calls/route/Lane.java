@@ -67,7 +67,8 @@ final class Lane implements PendingCall.Place {
     /** For a lane that is writing. */
     void write(Frame.ToOwner frame);
 
-    void close(Lane lane);
+    /** The owner hears of it at once if it has calls of the lane, and otherwise with other news. */
+ void close(Lane lane);
   }
 
   final int id;

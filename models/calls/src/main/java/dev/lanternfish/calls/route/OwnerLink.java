@@ -61,7 +61,12 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
   public void close(Lane lane) {
     lanes.remove(lane.id);
     ready.remove(lane);
-    send(new Frame.Close(lane.id));
+    outbox.add(new Frame.Close(lane.id));
+    if (lane.sent().isEmpty()) {
+      flusher.later(this);
+    } else {
+      flusher.soon(this);
+    }
   }
 
   List<Lane> lanes() {

@@ -423,8 +423,8 @@ final class SiteCaller implements Lane.Client {
         List.of(
             lanes.values(), substitutes == null ? new ArrayList<Lane>() : substitutes.lanes())) {
       for (Lane lane : open) {
-        calls.addAll(lane.drain());
         lane.wire.close(lane);
+ calls.addAll(lane.drain());
       }
       open.clear();
     }
