@@ -177,6 +177,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
                         .join()));
     rpc.handleBlocking(RepeatRemoval.RUN, (_, removal) -> removal.run(store));
     rpc.handleBlocking(SharedInputs.REMOVE, (_, inputs) -> inputs.remove(store));
+    rpc.handle(Shortfalls.CHECK, (_, survey) -> onLoop(() -> shortfalls.check(survey, loop)));
     rpc.handle(Shortfalls.FINISH, (_, survey) -> onLoop(() -> shortfalls.finish(survey)));
     rpc.handle(
         Delivery.KEEP, (_, delivery) -> onLoop(() -> requireNonNull(path.owner).keep(delivery)));

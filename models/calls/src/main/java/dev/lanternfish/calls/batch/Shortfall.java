@@ -94,6 +94,10 @@ public final class Shortfall {
     }
   }
 
+  CompletableFuture<Boolean> isSound() {
+    return CompletableFuture.supplyAsync(() -> failure == null, writing);
+  }
+
   CompletableFuture<Listing> finish() {
     List.copyOf(drafts.keySet()).forEach(this::endDraft);
     return CompletableFuture.supplyAsync(

@@ -21,6 +21,10 @@ public final class Shortfalls {
   public static final Method<String, Listing> FINISH =
       new Method<>("batches.finish-survey", String.class, Listing.class, Duration.ofMinutes(5));
 
+  /** Whether the worker is there, and has written all that it has listed for this survey so far. */
+  public static final Method<String, Boolean> CHECK =
+      new Method<>("batches.check-survey", String.class, Boolean.class, Duration.ofSeconds(5));
+
   /** A survey that has had no statement here for so long has lost its coordinator. */
   private static final Duration PATIENCE = Duration.ofHours(1);
 
@@ -48,6 +52,23 @@ public final class Shortfalls {
 
   public Shortfall of(Deferral.Survey survey) {
     return open.asMap().computeIfAbsent(survey.id(), _ -> new Shortfall(store, survey, blocking));
+  }
+
+  /** A list that could not be written is dropped, so that another pass begins it again. */
+  public CompletableFuture<Boolean> check(String survey, Executor loop) {
+    if (!(open.getIfPresent(survey) instanceof Shortfall found)) {
+      return completedFuture(true);
+    }
+    return found
+        .isSound()
+        .thenApplyAsync(
+            sound -> {
+              if (!sound) {
+                open.asMap().remove(survey, found);
+              }
+              return sound;
+            },
+            loop);
   }
 
   public CompletableFuture<Listing> finish(String survey) {

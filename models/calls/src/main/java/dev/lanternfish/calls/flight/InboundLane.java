@@ -1,8 +1,8 @@
 package dev.lanternfish.calls.flight;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.calls.outcomes.EpochEnded;
@@ -272,7 +272,7 @@ final class InboundLane implements AskPage.Lane {
   }
 
   void hurry(int askId) {
- hurried = true;
+    hurried = true;
     dissolvePages();
     if (asks.get(askId) instanceof Ask ask && !ask.entering) {
       ask.interest().hurry();

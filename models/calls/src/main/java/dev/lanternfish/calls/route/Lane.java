@@ -68,7 +68,7 @@ final class Lane implements PendingCall.Place {
     void write(Frame.ToOwner frame);
 
     /** The owner hears of it at once if it has calls of the lane, and otherwise with other news. */
- void close(Lane lane);
+    void close(Lane lane);
   }
 
   final int id;

@@ -424,7 +424,7 @@ final class SiteCaller implements Lane.Client {
             lanes.values(), substitutes == null ? new ArrayList<Lane>() : substitutes.lanes())) {
       for (Lane lane : open) {
         lane.wire.close(lane);
- calls.addAll(lane.drain());
+        calls.addAll(lane.drain());
       }
       open.clear();
     }

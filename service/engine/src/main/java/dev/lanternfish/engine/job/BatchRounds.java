@@ -199,10 +199,14 @@ final class BatchRounds {
    */
   private void place(Round round, String key, Instant roundEnd, int pilotCalls, boolean borrows) {
     Instant began = Instant.now();
-    List<BatchFile> files =
-        surveys.list(round, in(BatchWait.secondsUntil(roundEnd) / 4), pilotCalls);
-    double pass = SURVEYS_PER_PASS * -BatchWait.secondsUntil(began);
     double live = plan.liveSeconds(round);
+    List<BatchFile> files =
+        surveys.list(
+            round,
+            in(BatchWait.secondsUntil(roundEnd) / 4),
+            pilotCalls,
+            seconds -> isWorthWaiting(live, BatchWait.secondsUntil(roundEnd) - 2 * seconds));
+    double pass = SURVEYS_PER_PASS * -BatchWait.secondsUntil(began);
     boolean rescuable = wait.isSafe(live, Deadline.seconds(Duration.between(began, roundEnd)));
     if (rescuable && !files.isEmpty() && !wait.isSafe(live, BatchWait.secondsUntil(roundEnd))) {
       remark("may have bought its calls live, since listing them left no time to wait for batches");

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import com.google.common.collect.Maps;
+import com.google.common.collect.Sets;
 import dev.lanternfish.calls.batch.BatchFile;
 import dev.lanternfish.calls.batch.Listing;
 import dev.lanternfish.calls.batch.RepeatRemoval;
@@ -20,14 +22,17 @@ import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.planner.explain.SiteEstimate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.DoublePredicate;
 
 /** Has the workers list the calls of a job's rounds, in files that each fit in a batch. */
 final class RoundSurveys {
@@ -69,39 +74,64 @@ final class RoundSurveys {
   }
 
   /**
-   * A lost worker takes its part of the list with it. After a few tries, that part is bought live.
+   * A lost worker takes its part of the list with it. The others keep theirs, and the rows are read
+   * again for that part alone. If the deadline leaves no time for that, it is bought live.
+   *
+   * @param hasTimeFor whether so many more seconds may be spent on listing
    */
-  List<BatchFile> list(Round round, Instant flexUntil, int pilotCalls) {
+  List<BatchFile> list(Round round, Instant flexUntil, int pilotCalls, DoublePredicate hasTimeFor) {
     var live = new Deferral(flexUntil.toEpochMilli(), true, null);
     List<DistributedPlan> plans = needed.of(round, part -> runSurvey.test(part, live));
-    for (int tries = 1; ; tries++) {
-      Deferral.Survey survey = newSurvey(round, pilotCalls);
-      Set<Peer> workers = new HashSet<>(workers());
-      List<CompletableFuture<Optional<Listing>>> parts;
-      try {
+    Deferral.Survey survey = newSurvey(round, pilotCalls);
+    Set<Peer> listers = new HashSet<>(workers());
+    Set<Peer> lost = new HashSet<>();
+    Map<Peer, CompletableFuture<Optional<Listing>>> parts;
+    boolean whole = false;
+    try {
+      for (int tries = 1; !whole; tries++) {
+        Instant began = Instant.now();
         for (DistributedPlan part : plans) {
           var _ = runSurvey.test(part, new Deferral(flexUntil.toEpochMilli(), true, survey));
         }
-      } finally {
-        workers.addAll(workers());
-        parts =
-            workers.stream()
-                .map(worker -> services.coordinators().ask(worker, Shortfalls.FINISH, survey.id()))
-                .toList();
-      }
-      List<Listing> listings =
-          parts.stream().flatMap(part -> scope.tracked().await(part).stream()).toList();
-      if (listings.size() == workers.size() || tries == SURVEY_TRIES) {
-        if (listings.size() < workers.size()) {
-          remark.accept("bought calls live that a worker failed to list for its batches");
+        listers.addAll(workers());
+        whole = !lost.addAll(silentAmong(Sets.difference(listers, lost), survey));
+        if (tries == SURVEY_TRIES || !hasTimeFor.test(-BatchWait.secondsUntil(began))) {
+          break;
         }
-        if (listings.stream().anyMatch(own -> own.files().size() >= survey.mostFiles())) {
-          remark.accept(
-              "may have bought calls live, since a round has at most " + MOST_BATCHES + " batches");
-        }
-        return withoutRepeats(new RepeatRemoval(survey, round.models(), listings));
       }
+    } finally {
+      // One that was only silent may be back.
+      listers.removeAll(lost);
+      listers.addAll(workers());
+      parts = askAll(listers, Shortfalls.FINISH, survey);
     }
+    List<Listing> listings = new ArrayList<>();
+    for (Map.Entry<Peer, CompletableFuture<Optional<Listing>>> part : parts.entrySet()) {
+      Optional<Listing> listing = scope.tracked().await(part.getValue());
+      listing.ifPresent(listings::add);
+      whole &= listing.isPresent() || lost.contains(part.getKey());
+    }
+    if (!whole) {
+      remark.accept("may have bought calls live that a worker failed to list for its batches");
+    }
+    if (listings.stream().anyMatch(own -> own.files().size() >= survey.mostFiles())) {
+      remark.accept(
+          "may have bought calls live, since a round has at most " + MOST_BATCHES + " batches");
+    }
+    return withoutRepeats(new RepeatRemoval(survey, round.models(), listings));
+  }
+
+  private Set<Peer> silentAmong(Set<Peer> workers, Deferral.Survey survey) {
+    return Set.copyOf(
+        Maps.filterValues(
+                askAll(workers, Shortfalls.CHECK, survey),
+                reply -> !scope.tracked().await(reply).orElse(false))
+            .keySet());
+  }
+
+  private <R> Map<Peer, CompletableFuture<Optional<R>>> askAll(
+      Set<Peer> workers, Method<String, R> method, Deferral.Survey survey) {
+    return Maps.toMap(workers, worker -> services.coordinators().ask(worker, method, survey.id()));
   }
 
   /**

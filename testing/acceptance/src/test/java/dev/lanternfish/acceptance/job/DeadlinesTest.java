@@ -355,7 +355,6 @@ class DeadlinesTest {
   }
 
   @Test
-  @KnownBug(value = "Z2021", failure = "Expected size")
   void aLostWorkerMakesNoOtherListItsCallsAgain() throws Exception {
     configure(Map.of("batch_stall_every", 1));
     try (FakeModel live =
