@@ -300,8 +300,8 @@ public final class Coordinator implements Backend, AutoCloseable {
   private void handOver(CompletableFuture<Void> drained) {
     boolean idle = sessions.isEmpty();
     Optional<Peer> successor = services.coordinators().successor();
-    successor.ifPresent(jobs::handOver);
-    if (idle && (successor.isEmpty() || !services.coordinators().isLeader())) {
+    boolean handedOver = successor.map(jobs::handOver).orElse(true);
+    if (idle && handedOver && (successor.isEmpty() || !services.coordinators().isLeader())) {
       drained.complete(null);
     }
   }

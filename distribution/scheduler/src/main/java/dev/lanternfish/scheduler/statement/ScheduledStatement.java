@@ -23,6 +23,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.CoordinatorRows;
 import dev.lanternfish.scheduler.Demand;
 import dev.lanternfish.scheduler.Execution;
+import dev.lanternfish.scheduler.HandOver;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.protocol.Assignment;
 import dev.lanternfish.scheduler.task.LimitHistory;
@@ -73,6 +74,13 @@ final class ScheduledStatement {
 
   /** Completes when it ends, however it does. */
   final CompletableFuture<SqlException> cancelled = new CompletableFuture<>();
+
+  private final CompletableFuture<Void> callsMayEnd =
+      cancelled.thenCompose(
+          reason ->
+              reason instanceof HandOver handOver && callsModels()
+                  ? handOver.over()
+                  : CompletableFuture.completedFuture(null));
 
   final Submitter submitter;
   final ProcessorTally processor = new ProcessorTally();
@@ -130,7 +138,7 @@ final class ScheduledStatement {
           workload().job()
               ? leases.grant(context.id(), submitter::isFresh)
               : leases.grant(context.id());
-      cancelled.thenRun(grant::close);
+      callsMayEnd.thenRun(grant::close);
     }
     if (callsModels()) {
       boolean limited = !plan.limitedSites().isEmpty() || isPaced();
@@ -176,6 +184,7 @@ final class ScheduledStatement {
     }
     StatementCalls books = calls;
     if (books != null && callsClosed.compareAndSet(false, true)) {
+      callsMayEnd.join();
       books.close();
     }
   }

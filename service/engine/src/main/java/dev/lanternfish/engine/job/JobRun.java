@@ -14,6 +14,7 @@ import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.activity.Origin;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.activity.QueryInfo;
@@ -32,6 +33,7 @@ import dev.lanternfish.engine.write.Writes;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.scheduler.HandOver;
 import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.Statement;
@@ -82,6 +84,7 @@ final class JobRun {
   private final Standstill standstill = new Standstill(Ticker.systemTicker());
   private final JobBudget budget;
   private final Thread thread;
+  private final HandOver handOver = new HandOver("the coordinator is stopping");
   private volatile CallStats batched = CallStats.ZERO;
   private ResolvedNameLog names = new ResolvedNameLog();
 
@@ -154,6 +157,29 @@ final class JobRun {
 
   void stop(SqlException reason) {
     tracked.cancel(reason);
+  }
+
+  /**
+   * Stops it for the sake of another run. Its open requests may end by themselves, unless the next
+   * run needs its final spending, for a budget or for batches.
+   */
+  void stopForSuccessor(Duration grace) {
+    if (job.deadline() != null
+        || !definition.settings().models().budget().equals(ModelSettings.Budget.UNLIMITED)) {
+      abortCalls();
+    }
+    handOver.over().completeOnTimeout(null, grace.toMillis(), TimeUnit.MILLISECONDS);
+    stop(handOver);
+  }
+
+  /** After {@link #stopForSuccessor}: whether its open requests may still run. */
+  boolean isRunningOut() {
+    return isAlive() && !handOver.over().isDone();
+  }
+
+  /** Ends the time that its open requests get after {@link #stopForSuccessor}. */
+  void abortCalls() {
+    handOver.over().complete(null);
   }
 
   void awaitEnd(Duration timeout) {

@@ -8,7 +8,6 @@ import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.ResourceGroup;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.coordination.Coordinators;
@@ -48,6 +47,10 @@ public final class Jobs {
   static final int MAX_RUNNING = 1000;
 
   private static final Duration STOP_WAIT = Duration.ofSeconds(2);
+
+  /** Long enough for nearly all replies, and for the next run to reach the rows of the rest. */
+  private static final Duration RUN_OUT = Duration.ofSeconds(5);
+
   private static final Logger LOG = LoggerFactory.getLogger(Jobs.class);
   static final Method<Boolean, JobEntry[]> CLAIMS =
       new Method<>("jobs.claims", Boolean.class, JobEntry[].class, Coordinators.TIMEOUT);
@@ -104,6 +107,9 @@ public final class Jobs {
     for (JobRun run : runs.values()) {
       if (!(byName.get(run.job().name()) instanceof JobEntry job && job.isHeldBy(run.job()))) {
         run.stop(JobEntry.superseded());
+        if (!closed || !goesOn(run.job())) {
+          run.abortCalls();
+        }
         if (!run.isAlive()) {
           runs.remove(run.job().name());
         }
@@ -112,6 +118,10 @@ public final class Jobs {
     if (!closed) {
       held.forEach(this::ensureRunning);
     }
+  }
+
+  private boolean goesOn(JobEntry job) {
+    return runningJobs().stream().anyMatch(now -> now.queryId().equals(job.queryId()));
   }
 
   /** Whether it has a job to run, or a cancel to record. */
@@ -215,29 +225,44 @@ public final class Jobs {
 
   /** Stops this coordinator's runs, and leaves their jobs to be taken over. */
   public void close() {
+    runs.values().forEach(JobRun::abortCalls);
+    stopRuns();
+  }
+
+  /** Waits for those whose open requests are not left to run out. */
+  private void stopRuns() {
     synchronized (this) {
       closed = true;
     }
-    var reason = new SqlException(SqlState.ADMIN_SHUTDOWN, "the coordinator is stopping");
-    runs.values().forEach(run -> run.stop(reason));
-    runs.values().forEach(run -> run.awaitEnd(STOP_WAIT));
+    runs.values().forEach(run -> run.stopForSuccessor(RUN_OUT));
+    runs.values().stream()
+        .filter(run -> !run.isRunningOut())
+        .forEach(run -> run.awaitEnd(STOP_WAIT));
   }
 
   /**
    * Runs no more jobs here, and gives those that it holds to another coordinator. The runs stop
-   * first, so that the next ones start from their final spending.
+   * first. Returns whether their open requests have had their time too.
    */
-  public void handOver(Peer successor) {
-    close();
+  public boolean handOver(Peer successor) {
+    stopRuns();
     List<JobEntry> held = runningJobs().stream().filter(this::isOurs).toList();
     if (held.isEmpty()) {
-      return;
+      return runs.values().stream().noneMatch(JobRun::isRunningOut);
     }
     cancels.record();
-    Edit give = catalog -> held.forEach(job -> move(catalog, job, successor));
+    Edit give = catalog -> held.forEach(job -> move(catalog, lastReport(job), successor));
     services.catalog().commit(give::changeOf);
     LOG.info("Handed {} jobs over to {}", held.size(), successor);
     announce(held.getFirst().runningOn(successor));
+    return false;
+  }
+
+  /** A run that has ended has saved its figures itself. */
+  private JobEntry lastReport(JobEntry job) {
+    return runs.get(job.name()) instanceof JobRun run && run.isAlive() && job.isHeldBy(run.job())
+        ? run.report()
+        : job;
   }
 
   /** The jobs that the user may see, with their holders' latest figures. */
@@ -362,7 +387,9 @@ public final class Jobs {
 
   private boolean isFresh(JobEntry job) {
     Vouched last = vouched;
-    return isRecent(confirmedNanos) || (isRecent(last.nanos()) && last.runs().contains(job.run()));
+    return !closed
+        && (isRecent(confirmedNanos)
+            || (isRecent(last.nanos()) && last.runs().contains(job.run())));
   }
 
   private boolean isRecent(long knownNanos) {

@@ -78,7 +78,6 @@ class CoordinatorDrainTest {
   }
 
   @Test
-  @KnownBug(value = "Z2024", failure = "expected: 5L but was")
   void theCallsThatAreOpenAtAHandOverAreNotSentAgain() throws Exception {
     try (Sql leaver = connect(0);
         Sql survivor = connect(1)) {
@@ -97,6 +96,34 @@ class CoordinatorDrainTest {
     }
 
     assertThat(cluster.gateway().stats().tag("moved").arrivals).isEqualTo(5);
+  }
+
+  @Test
+  void cancellingAJobThatWasJustHandedOverAbortsItsOpenCalls() throws Exception {
+    try (Sql leaver = connect(0);
+        Sql survivor = connect(1)) {
+      cluster.gateway().configure(Map.of("stalled", true));
+      try {
+        leaver.run(
+            "SUBMIT JOB dropped AS CREATE TABLE dropped AS SELECT ai_complete('[tag:dropped] ' || i) FROM generate_series(1, 5) i");
+        await().atMost(PATIENCE).until(() -> cluster.gateway().stats().tag("dropped").arrivals > 0);
+        ProcessHandle process = stop(0);
+        awaitValue(
+            survivor,
+            "SELECT coordinator FROM system.jobs WHERE name = 'dropped'",
+            coordinators.get(1).name());
+
+        survivor.run("CANCEL JOB dropped");
+
+        await().atMost(PATIENCE).until(() -> cluster.gateway().stats().inFlight == 0);
+        assertThat(process.onExit()).succeedsWithin(PATIENCE);
+        assertThat(survivor.number("SELECT calls FROM system.jobs WHERE name = 'dropped'"))
+            .isEqualTo((double) cluster.gateway().stats().tag("dropped").arrivals);
+      } finally {
+        cluster.gateway().configure(Map.of("stalled", false));
+        survivor.run("DROP JOB dropped");
+      }
+    }
   }
 
   @Test
