@@ -1,10 +1,9 @@
 package dev.lanternfish.server;
 
 import com.google.common.io.Closer;
+import dev.lanternfish.calls.CallRehearsal;
 import dev.lanternfish.calls.CallService;
 import dev.lanternfish.calls.flight.VectorSpaceFiles;
-import dev.lanternfish.calls.rehearsal.CallRehearsal;
-import dev.lanternfish.calls.rehearsal.WarmUp;
 import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.ModelEntry;
@@ -32,6 +31,7 @@ import dev.lanternfish.server.console.Console;
 import dev.lanternfish.server.console.GatewayCounters;
 import dev.lanternfish.server.console.GatewayHistory;
 import dev.lanternfish.server.http.HttpServer;
+import dev.lanternfish.server.warmup.WarmUp;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.ObjectStores;
 import dev.lanternfish.store.Patience;

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.calls.wire.Flusher;
+import dev.lanternfish.calls.wire.Loop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -27,15 +28,27 @@ public final class CentralTable implements Flusher.Flushable {
 
   private record Pending(Messages.Offer offer, CompletableFuture<@Nullable Outcome> winner) {}
 
-  private final Messages.TableId id;
-  private final CentralTables node;
+  /** The table, as this node reaches it. */
+  interface Keeper {
+    boolean isLocal();
+
+    /** Only if it is local. */
+    CompletableFuture<@Nullable Outcome> enter(Messages.Offer offer);
+
+    CompletableFuture<Messages.Winners> send(List<Messages.Offer> offers);
+  }
+
+  private final Keeper keeper;
+  private final Loop loop;
+  private final Flusher flusher;
   private final Deque<Pending> unsent = new ArrayDeque<>();
   private List<Pending> sent = List.of();
   private CompletableFuture<?> latest = completedFuture(null);
 
-  CentralTable(Messages.TableId id, CentralTables node) {
-    this.id = id;
-    this.node = node;
+  CentralTable(Keeper keeper, Loop loop, Flusher flusher) {
+    this.keeper = keeper;
+    this.loop = loop;
+    this.flusher = flusher;
   }
 
   public CompletableFuture<Optional<SourcedResult>> find(OutcomeKey key) {
@@ -54,18 +67,18 @@ public final class CentralTable implements Flusher.Flushable {
     if (latest.isDone()) {
       task.run();
     } else {
-      latest.whenCompleteAsync((_, _) -> task.run(), node.loop);
+      latest.whenCompleteAsync((_, _) -> task.run(), loop);
     }
   }
 
   private CompletableFuture<@Nullable Outcome> offer(Messages.Offer offer) {
-    if (id.coordinator().equals(node.rpc.self().name())) {
-      return node.enter(id, offer);
+    if (keeper.isLocal()) {
+      return keeper.enter(offer);
     }
     var pending = new Pending(offer, new CompletableFuture<>());
     unsent.add(pending);
     latest = pending.winner();
-    node.flusher.soon(this);
+    flusher.soon(this);
     return pending.winner();
   }
 
@@ -88,13 +101,12 @@ public final class CentralTable implements Flusher.Flushable {
     if (sent != some) {
       return;
     }
-    var entries = new Messages.Entries(id, some.stream().map(Pending::offer).toList());
-    Messages.callByName(
-            node.rpc, node.membership, id.coordinator(), Messages.ENTER_CENTRALLY, entries)
+    keeper
+        .send(some.stream().map(Pending::offer).toList())
         .whenCompleteAsync(
             (winners, failure) -> {
               if (failure != null && !OutcomeStorage.isFinal(failure)) {
-                node.loop.schedule(() -> send(some), RETRY_AFTER);
+                loop.schedule(() -> send(some), RETRY_AFTER);
                 return;
               }
               sent = List.of();
@@ -107,7 +119,7 @@ public final class CentralTable implements Flusher.Flushable {
               }
               flush();
             },
-            node.loop);
+            loop);
   }
 
   /** Fails what waits for the coordinator. Nothing may be offered after this. */

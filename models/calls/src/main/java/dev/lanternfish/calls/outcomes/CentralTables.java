@@ -23,11 +23,10 @@ import org.jspecify.annotations.Nullable;
  * two workers may be asked about one call. It lives on the loop.
  */
 public final class CentralTables {
-  final Rpc rpc;
-  final Membership membership;
-  final Loop loop;
-  final Flusher flusher;
-
+  private final Rpc rpc;
+  private final Membership membership;
+  private final Loop loop;
+  private final Flusher flusher;
   private final HomeResources resources;
   private final Map<Long, Kept> byEpoch = new ConcurrentHashMap<>();
 
@@ -58,11 +57,31 @@ public final class CentralTables {
 
   /** One asker's way to a model's part of the table that has this epoch. Any thread. */
   public CentralTable table(StatementContext statement, long epoch, CacheNamespace namespace) {
-    return new CentralTable(new Messages.TableId(statement.coordinator(), epoch, namespace), this);
+    var id = new Messages.TableId(statement.coordinator(), epoch, namespace);
+    var keeper =
+        new CentralTable.Keeper() {
+          @Override
+          public boolean isLocal() {
+            return id.coordinator().equals(rpc.self().name());
+          }
+
+          @Override
+          public CompletableFuture<@Nullable Outcome> enter(Messages.Offer offer) {
+            return CentralTables.this.enter(id, offer);
+          }
+
+          @Override
+          public CompletableFuture<Messages.Winners> send(List<Messages.Offer> offers) {
+            var entries = new Messages.Entries(id, offers);
+            return Messages.callByName(
+                rpc, membership, id.coordinator(), Messages.ENTER_CENTRALLY, entries);
+          }
+        };
+    return new CentralTable(keeper, loop, flusher);
   }
 
   /** Completes with the table's outcome, if that is not the offer's. */
-  CompletableFuture<@Nullable Outcome> enter(Messages.TableId id, Messages.Offer offer) {
+  private CompletableFuture<@Nullable Outcome> enter(Messages.TableId id, Messages.Offer offer) {
     return byEpoch.get(id.epoch()) instanceof Kept table
         ? table.home(id.namespace().id()).enter(offer)
         : failedFuture(new EpochEnded());

@@ -124,7 +124,14 @@ final class SiteCaller implements Lane.Client {
             : null;
     substitutes =
         Substitutes.areAllowed(statement, site, task.epoch())
-            ? new Substitutes(services, statement, site, task.epoch(), this)
+            ? new Substitutes(
+                services.owners(),
+                services.accounts(),
+                services.loop(),
+                statement,
+                site,
+                task.epoch(),
+                this)
             : null;
   }
 

@@ -1,6 +1,8 @@
 package dev.lanternfish.calls.route;
 
 import dev.lanternfish.calls.outcomes.StatementOutcomes.Epoch;
+import dev.lanternfish.calls.spending.Accounts;
+import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.StatementContext;
@@ -22,7 +24,9 @@ final class Substitutes {
   /** A statement that was wrongly taken for small must not go on paying for stored answers. */
   private static final int MOST_CALLS = 2000;
 
-  private final SiteCaller.Services services;
+  private final OwnerLinks owners;
+  private final Accounts accounts;
+  private final Loop loop;
   private final StatementContext statement;
   private final CallSite site;
   private final long epoch;
@@ -32,12 +36,16 @@ final class Substitutes {
   private boolean awaitsHedges;
 
   Substitutes(
-      SiteCaller.Services services,
+      OwnerLinks owners,
+      Accounts accounts,
+      Loop loop,
       StatementContext statement,
       CallSite site,
       long epoch,
       Lane.Client client) {
-    this.services = services;
+    this.owners = owners;
+    this.accounts = accounts;
+    this.loop = loop;
     this.statement = statement;
     this.site = site;
     this.epoch = epoch;
@@ -60,8 +68,7 @@ final class Substitutes {
   /** Takes a call that no worker has, if its owner is late. */
   boolean tryTake(PendingCall call, OwnerLink owner) {
     owner.pulse.watch();
-    if (!services.owners().isLate(owner.owner())
-        || !(substituteFor(call) instanceof OwnerLink substitute)) {
+    if (!owners.isLate(owner.owner()) || !(substituteFor(call) instanceof OwnerLink substitute)) {
       return false;
     }
     taken++;
@@ -73,11 +80,11 @@ final class Substitutes {
   private @Nullable OwnerLink substituteFor(PendingCall call) {
     return call.offer != null || taken >= MOST_CALLS
         ? null
-        : services.owners().substituteFor(site.model().pool(), call.key.shard());
+        : owners.substituteFor(site.model().pool(), call.key.shard());
   }
 
   private Lane open(OwnerLink substitute) {
-    services.accounts().asks(statement, substitute.owner());
+    accounts.asks(statement, substitute.owner());
     return substitute.open(statement, epoch, site, client, true);
   }
 
@@ -89,8 +96,7 @@ final class Substitutes {
       return;
     }
     awaitsHedges = true;
-    services
-        .accounts()
+    accounts
         .takeHedges(statement, site, wanted)
         .thenAcceptAsync(
             granted -> {
@@ -101,11 +107,11 @@ final class Substitutes {
                 client.route(call);
               }
             },
-            services.loop());
+            loop);
   }
 
   private List<PendingCall> movable(Lane lane) {
-    return services.owners().isLate(lane.wire.owner())
+    return owners.isLate(lane.wire.owner())
         ? lane.sent().stream()
             .filter(call -> substituteFor(call) != null)
             .limit(Math.max(0, MOST_CALLS - taken))
@@ -115,7 +121,7 @@ final class Substitutes {
 
   /** A worker that owns no shard has no permits either. */
   boolean mayKeepCalls(Lane lane) {
-    return services.owners().ownersOf(site.model().pool()).contains(lane.wire.owner());
+    return owners.ownersOf(site.model().pool()).contains(lane.wire.owner());
   }
 
   /** Removing one from this view forgets it. */

@@ -1,4 +1,4 @@
-package dev.lanternfish.calls.rehearsal;
+package dev.lanternfish.calls;
 
 import static com.google.common.base.Preconditions.checkState;
 import static java.nio.charset.StandardCharsets.UTF_8;

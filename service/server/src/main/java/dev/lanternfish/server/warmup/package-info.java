@@ -1,2 +1,2 @@
 /** Runs the call path on made-up calls, so that a new process is quick for its first real ones. */
-package dev.lanternfish.calls.rehearsal;
+package dev.lanternfish.server.warmup;

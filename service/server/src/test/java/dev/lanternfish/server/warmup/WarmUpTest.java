@@ -1,4 +1,4 @@
-package dev.lanternfish.calls.rehearsal;
+package dev.lanternfish.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

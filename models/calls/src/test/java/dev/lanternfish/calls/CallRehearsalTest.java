@@ -1,4 +1,4 @@
-package dev.lanternfish.calls.rehearsal;
+package dev.lanternfish.calls;
 
 import static org.assertj.core.api.Assertions.assertThatNoException;
 
