@@ -14,14 +14,15 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 
 /**
  * Runs parts in their order, and reports on them. A failure stops no other part.
  *
- * @param jobs how many run at a time
+ * @param cores how many the running parts may take together
  * @param logs the folder for each part's output
  */
-record Schedule(int jobs, Path logs, PrintStream out) {
+record Schedule(int cores, Path logs, PrintStream out) {
   private static final int SHOWN_LINES = 80;
 
   record Result(String name, long seconds, Counts counts) {}
@@ -29,9 +30,23 @@ record Schedule(int jobs, Path logs, PrintStream out) {
   /** Returns the results, the longest first. */
   List<Result> run(List<Part> parts) throws InterruptedException, ExecutionException {
     List<Result> results = new ArrayList<>();
-    try (ExecutorService pool = Executors.newFixedThreadPool(jobs)) {
-      for (Future<Result> result :
-          parts.stream().map(part -> pool.submit(() -> run(part))).toList()) {
+    Semaphore free = new Semaphore(cores);
+    try (ExecutorService pool = Executors.newCachedThreadPool()) {
+      List<Future<Result>> started = new ArrayList<>();
+      for (Part part : parts) {
+        int taken = Math.min(part.cores(), cores);
+        free.acquire(taken);
+        started.add(
+            pool.submit(
+                () -> {
+                  try {
+                    return run(part);
+                  } finally {
+                    free.release(taken);
+                  }
+                }));
+      }
+      for (Future<Result> result : started) {
         results.add(result.get());
       }
     }

@@ -23,13 +23,7 @@ import java.util.concurrent.ExecutionException;
 final class TestRun {
   private static final String ARCHIVE = "class archive";
 
-  /**
-   * A class and its cluster keep about 1.5 cores busy. The rest is for their peaks, since a starved
-   * node misses its deadlines. See journal/ci-time.md.
-   */
-  private static final double CORES_PER_JOB = 4;
-
-  private static final long BYTES_PER_JOB = 6L << 30;
+  private static final long BYTES_PER_CORE = 3L << 30;
 
   /** Most tests end before the optimizing compiler has earned what it costs. */
   private static final List<String> QUICK_COMPILER =
@@ -57,12 +51,12 @@ final class TestRun {
       System.err.println("lanternfish: no test class is named " + String.join(" or ", unknown));
       return false;
     }
-    List<Part> parts = longestFirst(parts(selection, classes));
-    int jobs = property("jobs").map(Integer::parseInt).orElseGet(TestRun::jobsForThisMachine);
+    List<Part> parts = inOrder(parts(selection, classes));
+    int cores = property("cores").map(Integer::parseInt).orElseGet(TestRun::coresOfThisMachine);
     Path logs = Files.createDirectories(home.resolve("target/test-logs"));
     System.out.printf(
-        "Running %d parts, %d at a time, with logs in %s%n", parts.size(), jobs, logs);
-    Schedule schedule = new Schedule(jobs, logs, System.out);
+        "Running %d parts on %d cores, with logs in %s%n", parts.size(), cores, logs);
+    Schedule schedule = new Schedule(cores, logs, System.out);
     List<Schedule.Result> results = schedule.run(parts);
     Files.write(
         home.resolve("target/durations.txt"),
@@ -89,8 +83,9 @@ final class TestRun {
       if (selection.includes(test)) {
         boolean quick = !fullCompiler.includes(test);
         String methods = selection.methodsOf(test);
-        parts.add(
-            new Part(test.shortName(), log -> jvms.run(test, methods, tuning(test, quick), log)));
+        Part part =
+            new Part(test.shortName(), log -> jvms.run(test, methods, tuning(test, quick), log));
+        parts.add(test.isAcceptance() && !quick ? part.withSpareCores() : part);
       }
     }
     return parts;
@@ -104,8 +99,11 @@ final class TestRun {
     return options;
   }
 
-  /** The archive goes first, since the others gain by it. So do new parts, which may be long. */
-  private List<Part> longestFirst(List<Part> parts) throws IOException {
+  /**
+   * The archive goes first, since the others gain by it. Parts with spare cores follow, so that they
+   * have few neighbours. Among equals, new parts go first, since they may be long.
+   */
+  private List<Part> inOrder(List<Part> parts) throws IOException {
     Map<String, Integer> seconds =
         entries("durations.txt").stream()
             .map(line -> line.split(" ", 2))
@@ -113,6 +111,7 @@ final class TestRun {
     return parts.stream()
         .sorted(
             comparing((Part part) -> !part.name().equals(ARCHIVE))
+                .thenComparing(part -> -part.cores())
                 .thenComparing(part -> -seconds.getOrDefault(part.name(), Integer.MAX_VALUE)))
         .toList();
   }
@@ -132,10 +131,9 @@ final class TestRun {
         .findFirst();
   }
 
-  private static int jobsForThisMachine() {
+  private static int coresOfThisMachine() {
     var machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    long byMemory = machine.getTotalMemorySize() / BYTES_PER_JOB;
-    int byCores = (int) (machine.getAvailableProcessors() / CORES_PER_JOB);
-    return Math.clamp(byMemory, 1, Math.max(1, byCores));
+    long byMemory = machine.getTotalMemorySize() / BYTES_PER_CORE;
+    return Math.clamp(byMemory, 1, machine.getAvailableProcessors());
   }
 }

@@ -8,7 +8,10 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -66,6 +69,28 @@ class ScheduleReportTest {
   @Test
   void aRunWithNoTestFails() throws Exception {
     assertThat(passes(check("true"), part(KnownBugs.class, "misspelled"))).isFalse();
+  }
+
+  @Test
+  void runningPartsFillTheCoresAndNoMore() throws Exception {
+    var taken = new AtomicInteger();
+    var most = new AtomicInteger();
+    var firstThree = new CountDownLatch(3);
+    List<Part> parts = new ArrayList<>();
+    for (int cores : new int[] {4, 2, 2, 4, 4, 2, 2, 2, 2, 2}) {
+      Part.Work work =
+          _ -> {
+            most.accumulateAndGet(taken.addAndGet(cores), Math::max);
+            firstThree.countDown();
+            firstThree.await();
+            taken.addAndGet(-cores);
+            return Counts.NONE;
+          };
+      parts.add(new Part("part " + parts.size(), cores, work));
+    }
+
+    assertThat(new Schedule(8, module, new PrintStream(output, true, UTF_8)).run(parts)).hasSize(10);
+    assertThat(most).hasValue(8);
   }
 
   private boolean passes(Part... parts) throws Exception {
