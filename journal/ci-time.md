@@ -1,6 +1,6 @@
 # Halving CI
 
-`.ci/run` took 32 to 34 minutes on 32 cores, and every change waited for it. With 18 classes at a time it took **13 minutes 30 seconds**, in one run on an otherwise idle machine. That [proved too many](#eighteen-at-a-time-is-too-many), so the default is eight, which is slower.
+`.ci/run` took 32 to 34 minutes on 32 cores, and every change waited for it. With 18 classes at a time it took **13 minutes 30 seconds**, in one run on an otherwise idle machine. That [proved too many](#eighteen-at-a-time-is-too-many). Eight at a time took 24.4 minutes, and now each class [takes cores by its kind](#cores-by-kind).
 No test was dropped, and no test's limits, workload or seed changed.
 
 ## The problem
@@ -47,8 +47,13 @@ A later run at 18 met a host that took up to 12% of the virtual machine's time. 
 | `DialectTest` | A recursion of 100,000 rounds, on the quick compiler, passed its time limit |
 | `RealServersTest.jetty` | [Z5273](bugs/Z5273-jetty-counts-its-own-resets.md): 4,013 arrivals |
 
-The cores had looked only 80% busy, but the longest classes are also those with deadlines, and they all start together. No test's limit was changed. The default is now a class for every four cores, close to the seven of the
-earlier arrangement, and `DialectTest` has both compilers again. `-Djobs=18` still gives the quicker run. To get both, those tests must wait for conditions, or run when fewer others do.
+The cores had looked only 80% busy, but the longest classes are also those with deadlines, and they all start together. No test's limit was changed. The default became a class for every four cores, close to the seven of the
+earlier arrangement, and `DialectTest` has both compilers again. That took 24.4 minutes, with most cores idle.
+
+## Cores by kind
+
+All four are acceptance tests in `full-compiler.txt`, which lists those of speed, faults and memory. Such classes are a quarter of the summed times. They now take four cores each and run first, so eight at a time as before.
+Every other class takes two.
 
 ## Cheaper JVMs
 

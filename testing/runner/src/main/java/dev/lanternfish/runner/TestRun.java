@@ -54,8 +54,7 @@ final class TestRun {
     List<Part> parts = inOrder(parts(selection, classes));
     int cores = property("cores").map(Integer::parseInt).orElseGet(TestRun::coresOfThisMachine);
     Path logs = Files.createDirectories(home.resolve("target/test-logs"));
-    System.out.printf(
-        "Running %d parts on %d cores, with logs in %s%n", parts.size(), cores, logs);
+    System.out.printf("Running %d parts on %d cores, with logs in %s%n", parts.size(), cores, logs);
     Schedule schedule = new Schedule(cores, logs, System.out);
     List<Schedule.Result> results = schedule.run(parts);
     Files.write(
@@ -100,8 +99,8 @@ final class TestRun {
   }
 
   /**
-   * The archive goes first, since the others gain by it. Parts with spare cores follow, so that they
-   * have few neighbours. Among equals, new parts go first, since they may be long.
+   * The archive goes first, since the others gain by it. Parts with spare cores follow, so that
+   * they have few neighbours. Among equals, new parts go first, since they may be long.
    */
   private List<Part> inOrder(List<Part> parts) throws IOException {
     Map<String, Integer> seconds =

@@ -89,7 +89,8 @@ class ScheduleReportTest {
       parts.add(new Part("part " + parts.size(), cores, work));
     }
 
-    assertThat(new Schedule(8, module, new PrintStream(output, true, UTF_8)).run(parts)).hasSize(10);
+    assertThat(new Schedule(8, module, new PrintStream(output, true, UTF_8)).run(parts))
+        .hasSize(10);
     assertThat(most).hasValue(8);
   }
 
