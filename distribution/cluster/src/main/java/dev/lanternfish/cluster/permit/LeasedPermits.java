@@ -29,7 +29,7 @@ public final class LeasedPermits implements Permits {
   private static final long SHORTEST_WAIT = MILLISECOND;
   private static final long LONGEST_WAIT = 20 * MILLISECOND;
 
-  /** A late timer or a short collection is made good; a longer stall is not. */
+  /** A late timer or a short collection is made good at once; a longer stall only by degrees. */
   private static final long CATCH_UP = 40 * MILLISECOND;
 
   /**
@@ -69,6 +69,7 @@ public final class LeasedPermits implements Permits {
   private long waitingTokens;
   private long waitingOutput;
   private long fullAt = NEVER;
+  private long heldBackAt = NEVER;
   private long leaseEnd = NEVER;
   private @Nullable Runnable awaitingSlot;
   private volatile boolean reachable = true;
@@ -149,6 +150,7 @@ public final class LeasedPermits implements Permits {
     long now = clock.getAsLong();
     if (readyAt(tokens, output, now) > now) {
       waitingOutput = output;
+      heldBackAt = now;
       waitingTokens = Math.max(waitingTokens, Math.max(1, Math.max(tokens, output)));
       if (tokens > room(QuotaLimit.TOKENS_PER_MINUTE, now)) {
         fullAt = now;
@@ -159,6 +161,10 @@ public final class LeasedPermits implements Permits {
       meter(limit).spend(limit.weight(tokens, output));
     }
     creditedSecond.spend(1);
+    if (!allowance.nearLimit() && now - heldBackAt < Pacer.MOST_MISSED) {
+      requestPace.keepMissedTurns(CATCH_UP, now);
+      tokenPace.keepMissedTurns(CATCH_UP, now);
+    }
     requestPace.spend(1, CATCH_UP, now);
     long likely = forecast.opened(estimate);
     tokenPace.spend(likely, now - fullAt < CATCH_UP_WHEN_FULL ? CATCH_UP_WHEN_FULL : CATCH_UP, now);

@@ -5,9 +5,19 @@ import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
 /**
  * Spreads sends evenly. A request may go when the ones before it have been paid for in time, so one
- * of any weight gets its turn. A sender that was held up may make good a bounded stretch at once.
+ * of any weight gets its turn. A sender that was held up may make good a bounded stretch at once,
+ * and more by degrees. Only the windows bound the requests, so no pace can pass the quota.
  */
 final class Pacer {
+  static final long MOST_MISSED = SECOND / 2;
+
+  /**
+   * Missed turns shorten each later one by this part. All at once, they would be a burst that comes
+   * back in every window. See journal/quota-scheme.md.
+   */
+  private static final long MADE_GOOD_ONE_IN = 6;
+
+  private long missed;
   private double nanosPerUnit;
   private long readyAt = NEVER;
 
@@ -31,7 +41,17 @@ final class Pacer {
   void spend(long units, long catchUpNanos, long now) {
     long cost = (long) (units * nanosPerUnit);
     long credit = catchUpNanos + (long) (Math.max(0, units - 1) * nanosPerUnit);
-    readyAt = Math.max(readyAt, now - credit) + cost;
+    long madeGood = Math.min(missed, cost / MADE_GOOD_ONE_IN);
+    missed = now - readyAt > MOST_MISSED + credit ? 0 : missed - madeGood;
+    readyAt = Math.max(readyAt, now - credit) + cost - madeGood;
+  }
+
+  /** For a sender that has had requests waiting: it gets the turns that it came too late for. */
+  void keepMissedTurns(long catchUpNanos, long now) {
+    long lateBy = now - catchUpNanos - readyAt;
+    if (lateBy > 0 && lateBy <= MOST_MISSED) {
+      missed = Math.min(MOST_MISSED, missed + lateBy);
+    }
   }
 
   /** Charges for more units than were spent, or for fewer. */

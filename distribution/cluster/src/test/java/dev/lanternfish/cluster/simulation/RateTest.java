@@ -61,6 +61,26 @@ class RateTest {
     assertThat(busiest).isLessThan(FULL / 10 * 5 / 4);
   }
 
+  /** Each worker stalls about once a second, as one does whose collector is short of cores. */
+  @Test
+  void permitsThatALateWorkerMissedAreUsedAfterwards() {
+    start(perSecond(FULL), 8, () -> 100);
+    long sent = 0;
+    long busiest = 0;
+    for (int tenth = 0; tenth < 200; tenth++) {
+      Node worker = world.time.anyOf(world.withRole(Role.WORKER)).node();
+      worker.pause(world.time.between(50 * MILLISECOND, 200 * MILLISECOND));
+      world.time.runFor(SECOND / 10);
+      long arrived = world.gateway.inLast(SECOND / 10).size();
+      sent += arrived;
+      busiest = Math.max(busiest, arrived);
+    }
+    double use = sent / 20.0 / FULL;
+    report("with long stalls: %.2f%% used, at most %d in 100 ms", 100 * use, busiest);
+    assertThat(use).isGreaterThan(0.92);
+    assertThat(busiest).isLessThan(FULL / 10 * 3 / 2);
+  }
+
   @ParameterizedTest
   @CsvSource({"30000, 300", "1000000, 20000", "60000000, 300000"})
   void usesATokenLimitWithSomeHeavyRequests(long perMinute, long heavy) {
