@@ -24,6 +24,7 @@ import dev.lanternfish.calls.outcomes.StatementOutcomes;
 import dev.lanternfish.calls.send.HttpTransmitter;
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.DailySpending;
+import dev.lanternfish.calls.spending.QuotaUse;
 import dev.lanternfish.calls.spending.Holdup;
 import dev.lanternfish.calls.spending.Ledgers;
 import dev.lanternfish.calls.wire.Detours;
@@ -258,6 +259,11 @@ public final class CallService implements ModelCalls, AutoCloseable {
   @Override
   public Bottleneck pace(String statementId) {
     return path.ledgers.pace(statementId);
+  }
+
+  @Override
+  public QuotaUse quotaUse(String statementId) {
+    return path.ledgers.quotaUse(statementId);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.lanternfish.calls;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.DailySpending;
+import dev.lanternfish.calls.spending.QuotaUse;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Peer;
@@ -39,6 +40,11 @@ public interface ModelCalls {
   /** Of a statement that this coordinator has opened. */
   default Bottleneck pace(String statementId) {
     return Bottleneck.NO_CALLS;
+  }
+
+  /** Of the gateways that such a statement calls. */
+  default QuotaUse quotaUse(String statementId) {
+    return QuotaUse.NONE;
   }
 
   /** Has the statements that are opened from now on report there, and keep within its limits. */

@@ -8,6 +8,8 @@ import com.google.common.collect.Sets;
 import dev.lanternfish.calls.request.RouteQueue.Role;
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.Health;
+import dev.lanternfish.calls.spending.QuotaUse;
+import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Quota;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,8 +46,13 @@ final class RouteChoice implements Siblings<RouteQueue> {
 
   private final List<RouteQueue> routes = new ArrayList<>();
   private final SiteTally tally;
+  private final BooleanSupplier isSmall;
 
-  RouteChoice(SiteTally tally) {
+  /**
+   * @param isSmall whether the site's calls are still so few that their latency is what counts
+   */
+  RouteChoice(SiteTally tally, BooleanSupplier isSmall) {
+    this.isSmall = isSmall;
     this.tally = tally;
   }
 
@@ -141,8 +149,8 @@ final class RouteChoice implements Siblings<RouteQueue> {
     return outage;
   }
 
-  @Override
-  public boolean isCheapestWithRoom(RouteQueue route, long waited, long now) {
+  /** Whether no cheaper route has room for a call that has waited so long. */
+  private boolean isCheapestWithRoom(RouteQueue route, long waited, long now) {
     for (RouteQueue other : routes) {
       if (other.inUse
           && other.price < route.price
@@ -152,6 +160,28 @@ final class RouteChoice implements Siblings<RouteQueue> {
       }
     }
     return true;
+  }
+
+  @Override
+  public boolean mayTake(RouteQueue route, long waited, long now) {
+    return isCheapestWithRoom(route, waited, now)
+        && !(isSmall.getAsBoolean() && awaitsQuicker(route, waited));
+  }
+
+  /**
+   * Whether a call that has waited so long should wait on for a route that answers sooner, and
+   * costs no more. It waits for half of what it stands to gain.
+   */
+  private boolean awaitsQuicker(RouteQueue route, long waited) {
+    for (RouteQueue other : routes) {
+      if (other.inUse
+          && other.price <= route.price
+          && other.usualNanos() > 0
+          && waited < Math.min(WAIT_FOR_OTHER, (route.usualNanos() - other.usualNanos()) / 2)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** A call that has straggled twice on one route tries another, if one has room. */
@@ -164,7 +194,8 @@ final class RouteChoice implements Siblings<RouteQueue> {
             && routes.stream()
                 .anyMatch(other -> other != call.route && other.inUse && !other.isFull(now))
         ? route != call.route
-        : isCheapestWithRoom(route, Long.MAX_VALUE, now);
+        : isCheapestWithRoom(route, Long.MAX_VALUE, now)
+            && !awaitsQuicker(route, now - Stragglers.dueAt(call, tally));
   }
 
   @Override
@@ -261,6 +292,14 @@ final class RouteChoice implements Siblings<RouteQueue> {
             : eligible.stream().flatMap(route -> Stream.ofNullable(route.troubleOfWaitingRow(now))))
         .min(Comparator.comparing(Health.Trouble::kind))
         .orElse(null);
+  }
+
+  /** Of the routes in use, each by the requests that its quota allows. */
+  QuotaUse quotaUse(long now) {
+    return QuotaUse.mean(
+        routes.stream().filter(route -> route.inUse).toList(),
+        route -> route.quotaUse(now),
+        route -> 1 / TokenLoad.requestShare(route.model.gateway().quota()));
   }
 
   Bottleneck pace() {

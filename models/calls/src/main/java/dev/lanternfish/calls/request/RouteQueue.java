@@ -11,6 +11,7 @@ import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.Health;
+import dev.lanternfish.calls.spending.QuotaUse;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.core.SqlException;
@@ -209,6 +210,15 @@ final class RouteQueue
     return sender.isWaiting() || lastSentAt < since;
   }
 
+  /** How long its answers take, or zero if none has been timed. */
+  long usualNanos() {
+    return habits.usualNanos();
+  }
+
+  QuotaUse quotaUse(long now) {
+    return sender.quotaUse(now);
+  }
+
   Bottleneck pace() {
     return sender.pace();
   }
@@ -368,7 +378,7 @@ final class RouteQueue
     return inUse
             && calls.queued.isEmpty()
             && !shared.isEmpty()
-            && siblings.isCheapestWithRoom(this, now - shared.getFirst().queuedAt, now)
+            && siblings.mayTake(this, now - shared.getFirst().queuedAt, now)
         ? shared
         : calls.queued;
   }

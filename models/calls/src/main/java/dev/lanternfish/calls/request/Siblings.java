@@ -8,8 +8,8 @@ import java.util.List;
  * @param <R> a route
  */
 interface Siblings<R> {
-  /** Whether no cheaper route has room for a call that has waited so long. */
-  boolean isCheapestWithRoom(R route, long waited, long now);
+  /** Whether the route may take a call that has waited so long, or must leave it to a better one. */
+  boolean mayTake(R route, long waited, long now);
 
   boolean mayHedge(R route, Call call, long now);
 

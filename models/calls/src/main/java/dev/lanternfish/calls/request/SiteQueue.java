@@ -8,6 +8,7 @@ import dev.lanternfish.calls.send.Senders;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.Health;
+import dev.lanternfish.calls.spending.QuotaUse;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
@@ -36,6 +37,9 @@ public final class SiteQueue {
   private static final Result.Failure OVER_MAX_INPUT_BYTES =
       new Result.Failure(
           Answer.Reason.INPUT_TOO_LONG, "the input is longer than the model's max_input_bytes");
+
+  /** With more calls than this at one owner, a query waits for the quota rather than for replies. */
+  private static final int FEW_CALLS = 1000;
 
   private final SharedSite site;
   private final Loop loop;
@@ -76,7 +80,7 @@ public final class SiteQueue {
     failedRows = new FailedRows(calls, standing.run, this::attributionChanged);
     stragglers = new Stragglers(tally);
     reserve = new AuditReserve(calls, stragglers, callSite.packingTolerance());
-    routes = new RouteChoice(tally);
+    routes = new RouteChoice(tally, this::isSmall);
     attachments = new SiteAttachments(callSite, inputs, loop, new Reads());
     site =
         new SharedSite(
@@ -93,8 +97,12 @@ public final class SiteQueue {
             attachments);
     this.fusion = fusion;
     use(pool);
-    tally.watch(this::health);
+    tally.watch(this::health, this::quotaUse);
     senders.startTicking(tick);
+  }
+
+  private boolean isSmall() {
+    return !account.statement().workload().job() && tally.calls() + backlog() <= FEW_CALLS;
   }
 
   /** Sends on these routes from now on. Requests that are open on others run to their end. */
@@ -362,11 +370,17 @@ public final class SiteQueue {
     return Stream.concat(routes.all().stream().map(route -> route.calls), Stream.of(calls));
   }
 
+  private boolean isWaiting() {
+    return allCalls().anyMatch(Calls::anyWaiting) || routes.anyRowsWait() || standing.awaitsValue();
+  }
+
+  private QuotaUse quotaUse() {
+    return isWaiting() && !closed ? routes.quotaUse(loop.nanos()) : QuotaUse.NONE;
+  }
+
   private Health health() {
-    boolean waiting =
-        allCalls().anyMatch(Calls::anyWaiting) || routes.anyRowsWait() || standing.awaitsValue();
     Health health =
-        waiting
+        isWaiting()
             ? standing.health(failedRows, routes.pace(), routes.trouble(loop.nanos()))
             : standing.health(failedRows, Bottleneck.NO_CALLS, null);
     return closed ? health.retired() : health;

@@ -91,9 +91,13 @@ final class Stragglers {
   }
 
   /** A call that has straggled once is hedged sooner again: so few do that it costs little. */
-  boolean isDue(Call call, long now) {
+  static long dueAt(Call call, SiteTally tally) {
     long after = tally.hedgeAfterNanos();
-    return now - call.lastSentAt() > (call.hedges == 0 ? after : after * 2 / 3)
+    return call.lastSentAt() + (call.hedges == 0 ? after : after * 2 / 3);
+  }
+
+  boolean isDue(Call call, long now) {
+    return now > dueAt(call, tally)
         && call.state == Call.State.SENT
         && call.hedges < MOST_HEDGES
         && !call.inFlexTier

@@ -7,6 +7,7 @@ import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.Health;
+import dev.lanternfish.calls.spending.QuotaUse;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Permits;
 import dev.lanternfish.cluster.protocol.QuotaLimit;
@@ -72,6 +73,7 @@ public final class Sender {
   private final ModelLimits modelLimits = new ModelLimits();
   private final HttpAttempt.Observer observer = new Observer();
   private final FairQueue<Source> queue;
+  private final PermitWaits waits;
   private final Set<Source> sources = new LinkedHashSet<>();
   private final List<Unwritten> unwritten = new ArrayList<>();
   private long unwrittenSince;
@@ -93,6 +95,7 @@ public final class Sender {
       DoubleSupplier ownPart,
       GatewayMeters meters) {
     queue = new FairQueue<>(loop::nanos);
+    waits = new PermitWaits(loop.nanos());
     this.ownPart = ownPart;
     this.loop = loop;
     this.permits = permits;
@@ -154,6 +157,10 @@ public final class Sender {
   /** Of a source that has requests queued or open. */
   public Bottleneck pace() {
     return lacksPermits ? Bottleneck.QUOTA : Bottleneck.REPLIES;
+  }
+
+  public QuotaUse quotaUse(long now) {
+    return waits.lately(now);
   }
 
   /** Whether requests wait for the gateway's quota, or for a limit of that model's own. */
@@ -234,6 +241,7 @@ public final class Sender {
     followGateway();
     double part = ownPart.getAsDouble();
     int unflushed = 0;
+    waits.resumed(loop.nanos());
     lacksPermits = false;
     waiting = false;
     while (queue.peek() instanceof Source source) {
@@ -303,7 +311,9 @@ public final class Sender {
       lacksPermits = true;
       // Permits come back in the bursts that they left in, and each idles until it is noticed.
       long retry = permits.nanosUntilRetry(likely + spare);
-      pumpIn(retry < USUAL_SLEEP / 2 ? USUAL_SLEEP : retry);
+      long sleep = retry < USUAL_SLEEP / 2 ? USUAL_SLEEP : retry;
+      pumpIn(sleep);
+      waits.forPermit(now + sleep);
       permits.onFreeSlot(() -> loop.execute(this::slotFreed));
       return Step.WAIT;
     }

@@ -145,8 +145,8 @@ final class HedgeBook {
     boolean losing = Reports.Races.areLosing(won, lost);
     long share = FREE_HEDGES + calls / CALLS_PER_HEDGE;
     long earlyCap = Math.min(limit, losing ? calls / CALLS_PER_LOSING_HEDGE : share);
-    long lateCap =
-        share + (due <= LAST_FEW ? Math.min(2 * LAST_FEW, calls / CALLS_PER_LAST_HEDGE) : 0);
+    long forLastFew = Math.min(2 * LAST_FEW, calls / CALLS_PER_LAST_HEDGE);
+    long lateCap = share + (due <= Math.min(LAST_FEW, forLastFew / 2) ? forLastFew : 0);
     long before = allowedByShare.getOrDefault(holder, 0L);
     boolean late = toldToWaitLonger.remove(holder);
     long room = late ? lateCap - allowedLate : earlyCap - (allowedInAll - allowedLate);

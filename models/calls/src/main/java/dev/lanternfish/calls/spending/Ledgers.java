@@ -56,6 +56,12 @@ public final class Ledgers {
         : Bottleneck.NO_CALLS;
   }
 
+  public synchronized QuotaUse quotaUse(String statement) {
+    return open.get(statement) instanceof StatementLedger ledger
+        ? ledger.quotaUse(clock.getAsLong())
+        : QuotaUse.NONE;
+  }
+
   private synchronized int takeHedges(Reports.HedgesWanted wanted) {
     return open.get(wanted.statement()) instanceof StatementLedger ledger
         ? ledger.takeHedges(wanted.site(), wanted.count())

@@ -55,7 +55,8 @@ record Reports(long sequence, List<Report> reports) {
       CallStats stats,
       Times times,
       Races races,
-      Health health) {
+      Health health,
+      QuotaUse quotaUse) {
     /** Under which latencies are remembered. */
     String kind() {
       return model + "/" + function;

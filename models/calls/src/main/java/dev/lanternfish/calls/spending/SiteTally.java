@@ -50,6 +50,7 @@ public final class SiteTally {
   private long hedgesWon;
   private long hedgesLost;
   private Supplier<Health> health = () -> Health.IDLE;
+  private Supplier<QuotaUse> quotaUse = () -> QuotaUse.NONE;
   private final Map<Object, Health.Trouble> stalls = new LinkedHashMap<>();
   private final Set<Supplier<Optional<Holdup>>> holdups = new LinkedHashSet<>();
   private Reports.SiteGrant grant = Reports.SiteGrant.NONE;
@@ -73,6 +74,11 @@ public final class SiteTally {
     }
   }
 
+  /** The requests that it has sent. */
+  public long calls() {
+    return calls;
+  }
+
   public void answeredByProxy(int rows) {
     proxyAnswers += rows;
   }
@@ -81,8 +87,9 @@ public final class SiteTally {
     shortenedRows++;
   }
 
-  public void watch(Supplier<Health> health) {
+  public void watch(Supplier<Health> health, Supplier<QuotaUse> quotaUse) {
     this.health = health;
+    this.quotaUse = quotaUse;
   }
 
   /** An asker on this node cannot get its calls to an owner. It fails a query by itself. */
@@ -223,6 +230,10 @@ public final class SiteTally {
   }
 
   void granted(Reports.Site reported, Reports.SiteGrant grant) {
+    if (grant.hedges().afterMillis() > this.grant.hedges().afterMillis()) {
+      // They were due by the earlier age, and must not claim what is kept for older requests.
+      hedgesDue = 0;
+    }
     this.grant = grant;
     if (!grant.inDoubt()) {
       failedRowsHeard = reported.health().failedRows();
@@ -263,6 +274,7 @@ public final class SiteTally {
                 Iterables.getFirst(stalls.values(), null),
                 holdups.stream()
                     .flatMap(source -> source.get().stream())
-                    .collect(toImmutableSet())));
+                    .collect(toImmutableSet())),
+        quotaUse.get());
   }
 }

@@ -126,8 +126,7 @@ final class StatementLedger {
         (holder, share) -> {
           Health health = share.health();
           all.add(health);
-          if (!health.isPending()
-              || now - requireNonNull(heard.get(holder.account())).at() < SILENCE) {
+          if (!health.isPending() || isRecent(holder, now)) {
             live.add(health);
           }
         });
@@ -160,7 +159,7 @@ final class StatementLedger {
   private Stream<Health> healths(long now) {
     return sites.values().stream()
         .flatMap(book -> book.shares.entrySet().stream())
-        .filter(share -> now - requireNonNull(heard.get(share.getKey().account())).at() < SILENCE)
+        .filter(share -> isRecent(share.getKey(), now))
         .map(share -> share.getValue().health());
   }
 
@@ -169,6 +168,26 @@ final class StatementLedger {
         .map(Health::pace)
         .max(Comparator.naturalOrder())
         .orElse(Bottleneck.NO_CALLS);
+  }
+
+  /** The mean over the owners that are not silent. */
+  QuotaUse quotaUse(long now) {
+    Map<Long, QuotaUse> byAccount = new HashMap<>();
+    for (SiteBook book : sites.values()) {
+      book.shares.forEach(
+          (holder, site) -> {
+            if (site.health().busy() && isRecent(holder, now)) {
+              byAccount.put(holder.account(), site.quotaUse());
+            } else if (site.stats().calls() > 0 && isRecent(holder, now)) {
+              byAccount.putIfAbsent(holder.account(), QuotaUse.NONE);
+            }
+          });
+    }
+    return QuotaUse.mean(byAccount.values(), use -> use, _ -> 1);
+  }
+
+  private boolean isRecent(Holder holder, long now) {
+    return now - requireNonNull(heard.get(holder.account())).at() < SILENCE;
   }
 
   /** While a sound owner waits for permits, it is the quota that sets the pace. */

@@ -45,6 +45,19 @@ class PoolTest extends Simulated {
     assertThat(job.stats().gatewaysDown()).isEmpty();
   }
 
+  @Test
+  void aSmallQueryTakesTheQuickerGatewayAndTheJobBesideItFillsBoth() {
+    pooled(world.job(rows("row", 30_000))).start();
+    world.time.run(5);
+
+    for (int i = 0; i < 10; i++) {
+      Run query = pooled(world.query(rows("small " + i, 100))).with(run -> run.user = "ben");
+      assertThat(query.finish().assertRight().seconds).isLessThan(1.5);
+    }
+
+    assertThat(answersPerSecond(4)).isGreaterThan(0.97 * 1300);
+  }
+
   @ParameterizedTest
   @ValueSource(doubles = {0.5, 2})
   void theCheapestIsUsedWhileItHasRoom(double sparePrice) {

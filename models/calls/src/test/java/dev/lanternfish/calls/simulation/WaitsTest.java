@@ -90,6 +90,24 @@ class WaitsTest extends Simulated {
     }
   }
 
+  /** The first 25 requests take 4 s, and so ask for every hedge. The last takes 40 s. */
+  @Test
+  void aStragglerIsHedgedThoughAStallCameFirst() {
+    start(8, new Quota(1000, 0, 0, 0));
+    world.query(rows("earlier", 2000)).with(run -> run.hedging = true).finish();
+    for (int i = 0; i < 20; i++) {
+      int first = gateway.arrivals.size();
+      gateway.slowdown =
+          arrival -> {
+            int number = gateway.arrivals.indexOf(arrival) - first;
+            return number == 99 ? 40 : number < 25 || (number > 99 && number < 125) ? 4 : 0;
+          };
+      Run query = world.query(rows("new " + i, 100)).with(run -> run.hedging = true).finish();
+
+      assertThat(query.assertRight().seconds).isLessThan(15);
+    }
+  }
+
   @Test
   void aQueryEndsThoughAllItsRowsAndItsProbesFail() {
     start(2, new Quota(1000, 0, 0, 0));

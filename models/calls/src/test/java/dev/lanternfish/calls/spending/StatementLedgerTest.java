@@ -69,7 +69,8 @@ class StatementLedgerTest {
             new CallStats(calls, 0, 0, 0, 0, 0, 0, 0),
             new Reports.Times(Map.of(), 0),
             new Reports.Races(0, 0, 0),
-            health);
+            health,
+            QuotaUse.NONE);
     return new Reports.Report("q", account, List.of(site), NOTHING);
   }
 

@@ -156,7 +156,6 @@ class DriverPoolTest {
   }
 
   @Test
-  @KnownBug(value = "Z1770", failure = "expected: \\d+L but was")
   @Timeout(60)
   void aStatementThatRunsAloneWakesNoBackgroundThread() throws Exception {
     Set<Thread> others = Thread.getAllStackTraces().keySet();

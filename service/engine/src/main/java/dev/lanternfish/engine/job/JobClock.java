@@ -2,6 +2,7 @@ package dev.lanternfish.engine.job;
 
 import dev.lanternfish.calls.spending.Bottleneck;
 import dev.lanternfish.calls.spending.Holdup;
+import dev.lanternfish.calls.spending.QuotaUse;
 import dev.lanternfish.engine.activity.Admission;
 import dev.lanternfish.engine.activity.Progress;
 import java.util.Arrays;
@@ -15,6 +16,7 @@ final class JobClock {
   enum Cause {
     QUOTA(null),
     REPLIES(null),
+    BUSY_WORKERS(null),
     SQL(Standstill.WAIT),
     GATEWAY(null),
     STORE(Progress.STORE),
@@ -56,14 +58,27 @@ final class JobClock {
     seconds = new TreeMap<>(earlierRuns);
   }
 
-  /** Gives the time since the last sample to this cause, and returns the totals. */
-  synchronized Map<String, Double> advance(Cause cause) {
+  /**
+   * Gives the time since the last sample to this cause, and returns the totals. While calls flow,
+   * the quota answers only for the part of it that was used.
+   */
+  synchronized Map<String, Double> advance(Cause cause, QuotaUse use) {
     long now = System.nanoTime();
-    seconds.merge(
-        cause.name().toLowerCase(Locale.ROOT).replace('_', ' '),
-        (now - sampledNanos) / 1e9,
-        Double::sum);
+    double passed = (now - sampledNanos) / 1e9;
     sampledNanos = now;
+    if (cause == Cause.QUOTA || cause == Cause.REPLIES) {
+      add(Cause.QUOTA, passed * use.used());
+      add(Cause.BUSY_WORKERS, passed * use.missed());
+      add(Cause.REPLIES, passed * use.unwanted());
+    } else {
+      add(cause, passed);
+    }
     return Map.copyOf(seconds);
+  }
+
+  private void add(Cause cause, double more) {
+    if (more > 0) {
+      seconds.merge(cause.name().toLowerCase(Locale.ROOT).replace('_', ' '), more, Double::sum);
+    }
   }
 }
