@@ -91,6 +91,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
   private final Transport transport = new Transport("calls", 1);
   private final EventLoop thread = transport.group().next();
   private final Loop loop = Loop.on(thread);
+  private final CoreWait coreWait = new CoreWait();
   private final Spool spool;
   private final CallPath path;
   private final HomeDirectories directories;
@@ -107,6 +108,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
     this.rpc = rpc;
     this.cluster = cluster;
     this.store = store;
+    loop.execute(coreWait::followCurrentThread);
     Flusher flusher = new Flusher(loop);
     spool =
         new Spool(config.directory().resolveSibling(config.directory().getFileName() + "-texts"));
@@ -259,6 +261,11 @@ public final class CallService implements ModelCalls, AutoCloseable {
   @Override
   public Bottleneck pace(String statementId) {
     return path.ledgers.pace(statementId);
+  }
+
+  @Override
+  public long coreWaitNanos() {
+    return coreWait.nanos();
   }
 
   @Override

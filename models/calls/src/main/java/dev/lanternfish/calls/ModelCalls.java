@@ -53,6 +53,11 @@ public interface ModelCalls {
   /** Deletes the answers of a model's past generation from the store and the nodes. Blocks. */
   void erase(CacheNamespace retired);
 
+  /** How long the thread that sends this node's calls has waited for a core in all. */
+  default long coreWaitNanos() {
+    return 0;
+  }
+
   /** The requests that this node has open at gateways. */
   long callsInFlight();
 

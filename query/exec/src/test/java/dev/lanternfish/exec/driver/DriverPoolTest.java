@@ -17,10 +17,7 @@ import dev.lanternfish.exec.memory.MemoryPool;
 import dev.lanternfish.exec.stream.PagesSource;
 import dev.lanternfish.knownbugs.KnownBug;
 import io.trino.spi.Page;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
@@ -40,8 +37,6 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.condition.EnabledOnOs;
-import org.junit.jupiter.api.condition.OS;
 
 class DriverPoolTest {
   /** Each page takes longer than a time slice, so pages count slices. */
@@ -185,21 +180,11 @@ class DriverPoolTest {
     return ManagementFactory.getThreadMXBean().getThreadInfo(thread.threadId()).getWaitedCount();
   }
 
-  /** The calling thread's nice value. A higher one is a lower priority. */
-  private static int niceness() {
-    try {
-      String stat = Files.readString(Path.of("/proc/thread-self/stat"));
-      return Integer.parseInt(stat.substring(stat.lastIndexOf(')')).split(" ", -1)[17]);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-  }
-
-  /** Runs until it is cancelled, and reports the nice value of each of its slices. */
-  private static DriverGroup reporting(StatementContext statement, Queue<Integer> niceValues) {
+  /** Runs until it is cancelled, and reports for each slice whether it was in the background. */
+  private static DriverGroup reporting(StatementContext statement, Queue<Boolean> inBackground) {
     Supplier<Page> slice =
         () -> {
-          niceValues.add(niceness());
+          inBackground.add(Thread.currentThread().getName().startsWith("driver-background-"));
           Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(11));
           return new Page(1);
         };
@@ -208,30 +193,29 @@ class DriverPoolTest {
   }
 
   @Test
-  @EnabledOnOs(OS.LINUX)
   @Timeout(60)
-  void onlyLargeStatementsThatCompeteForTheCoresYieldToOtherThreads() throws Exception {
-    int normal = niceness();
-    int lowered = Math.min(19, normal + 10);
+  void onlyLargeQueriesThatCompeteForTheCoresYieldToOtherThreads() throws Exception {
     try (DriverPool pool = new DriverPool(1, 2)) {
-      var ofLarge = new LinkedBlockingQueue<Integer>();
-      DriverGroup large = reporting(job("large", 1), ofLarge);
+      var ofLarge = new LinkedBlockingQueue<Boolean>();
+      DriverGroup large = reporting(query("large"), ofLarge);
       large.start(pool);
-      assertThat(List.of(ofLarge.take(), ofLarge.take(), ofLarge.take())).containsOnly(normal);
+      assertThat(List.of(ofLarge.take(), ofLarge.take(), ofLarge.take())).containsOnly(false);
 
-      DriverGroup rival = slices(job("rival", 1), 2, Long.MAX_VALUE, new AtomicLong());
+      var ofJob = new LinkedBlockingQueue<Boolean>();
+      DriverGroup rival = reporting(job("rival", 1), ofJob);
       rival.start(pool);
-      while (ofLarge.take() != lowered) {}
+      while (!ofLarge.take()) {}
 
-      var ofSmall = new LinkedBlockingQueue<Integer>();
+      var ofSmall = new LinkedBlockingQueue<Boolean>();
       DriverGroup small = reporting(query("small"), ofSmall);
       small.start(pool);
-      assertThat(ofSmall.take()).isEqualTo(normal);
+      assertThat(ofSmall.take()).isFalse();
+      assertThat(ofJob).containsOnly(false);
 
       small.done().cancel(false);
       rival.done().cancel(false);
       ofLarge.clear();
-      while (ofLarge.take() != normal) {}
+      while (ofLarge.take()) {}
       large.done().cancel(false);
     }
   }

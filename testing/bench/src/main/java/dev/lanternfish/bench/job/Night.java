@@ -192,7 +192,7 @@ final class Night {
           100 * shareOfCallsMade(),
           100
               * (now.sum(stats -> stats.arrivals) - before.sum(stats -> stats.arrivals))
-              / (now.allowedRequests() - before.allowedRequests()),
+              / now.allowedSince(before),
           waits.queries().size(),
           waits.percentile(50),
           waits.percentile(99),

@@ -35,7 +35,7 @@ final class NightReport {
         atCommit.ofOthers(traffic -> traffic.answered)
             - atSubmit.ofOthers(traffic -> traffic.answered);
     double useful = Math.min((double) needed, answered) + others;
-    double allowed = atCommit.allowedRequests() - atSubmit.allowedRequests();
+    double allowed = atCommit.allowedSince(atSubmit);
     add(
         "job",
         "%,d rows in %.1f s: %,.0f rows an hour",

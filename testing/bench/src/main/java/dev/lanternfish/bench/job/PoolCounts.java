@@ -2,6 +2,7 @@ package dev.lanternfish.bench.job;
 
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Streams;
 import dev.lanternfish.fakemodel.Stats;
 import dev.lanternfish.fakemodel.Traffic;
 import java.util.List;
@@ -22,11 +23,13 @@ record PoolCounts(List<GatewayWatch.Reading> gateways) {
     return sum(stats -> stats.tags.values().stream().mapToDouble(count).sum());
   }
 
-  /** By each gateway's limits, while it was up. */
-  double allowedRequests() {
-    return gateways.stream()
-        .mapToDouble(gateway -> gateway.requestsPerSecond() * gateway.secondsUp())
-        .sum();
+  /** By each gateway's limits, while it was up. Those on tokens go by the sizes met by now. */
+  double allowedSince(PoolCounts earlier) {
+    return Streams.zip(
+            gateways.stream(),
+            earlier.gateways.stream(),
+            (now, then) -> now.requestsPerSecond() * (now.secondsUp() - then.secondsUp()))
+        .reduce(0.0, Double::sum);
   }
 
   /** With every gateway up. */

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 
 /** How much of a pool's quota was used at each moment, from its creation until it is closed. */
@@ -23,11 +24,14 @@ final class QuotaTimeline implements AutoCloseable {
   private final ScheduledExecutorService timer = Executors.newSingleThreadScheduledExecutor();
 
   QuotaTimeline(Supplier<PoolCounts> counts) {
+    var latest = new AtomicReference<>(counts.get());
     Runnable sample =
         () -> {
           PoolCounts now = counts.get();
+          PoolCounts before = latest.getAndSet(now);
+          double allowed = samples.isEmpty() ? 0 : samples.lastEntry().getValue().allowed;
           samples.put(
-              Instant.now(), new Sample(now.sum(stats -> stats.answered), now.allowedRequests()));
+              Instant.now(), new Sample(now.sum(stats -> stats.answered), allowed + now.allowedSince(before)));
         };
     sample.run();
     var _ = timer.scheduleWithFixedDelay(sample, 0, POLL.toMillis(), TimeUnit.MILLISECONDS);
