@@ -9,6 +9,7 @@ package dev.lanternfish.scheduler;
  * @param unread whether its client has stopped taking rows
  * @param expectedSeconds the processor time that all of it will take at its pace so far. It is 0
  *     unless the plan reads much, and could begin again at no other cost
+ * @param rows those of the files that the plan reads, or 0 if that is not known
  */
 public record Demand(
     double processorSeconds,
@@ -16,8 +17,9 @@ public record Demand(
     long calls,
     boolean lacksMemory,
     boolean unread,
-    double expectedSeconds) {
-  public static final Demand NONE = new Demand(0, 0, 0, false, false, 0);
+    double expectedSeconds,
+    long rows) {
+  public static final Demand NONE = new Demand(0, 0, 0, false, false, 0, 0);
 
   /** Whether it waits for something that may come only after other statements have ended. */
   public boolean stalled() {
@@ -32,6 +34,7 @@ public record Demand(
         calls + earlier.calls,
         lacksMemory,
         unread,
-        expectedSeconds);
+        expectedSeconds,
+        Math.max(rows, earlier.rows));
   }
 }

@@ -315,7 +315,8 @@ final class ScheduledStatement {
         callsBySite().values().stream().mapToLong(CallStats::calls).sum(),
         lacksMemory,
         hasReaderLeft(),
-        expectedSeconds);
+        expectedSeconds,
+        splitRows);
   }
 
   /** Whether no other statement should wait for the memory that it holds. */

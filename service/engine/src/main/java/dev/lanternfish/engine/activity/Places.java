@@ -19,7 +19,8 @@ import java.util.function.ToIntFunction;
  *
  * <p>A group runs at most its {@code max_running}. Within that, a user may start statements until
  * those would keep the user's share of the cores busy a few times over. More would only hold memory
- * and put off the end of each. A user who runs none may always start one.
+ * and put off the end of each. A user who runs none may always start one, and so does a user whose
+ * running ones all read several times as much.
  */
 final class Places {
 
@@ -29,16 +30,20 @@ final class Places {
   /** A statement with less load than this waits for something else, such as a gateway. */
   static final double SLIGHT_LOAD = 0.01;
 
+  /** A statement does not wait for its user's others if each reads this many times its rows. */
+  static final long MUCH_LARGER = 4;
+
   /**
    * A large statement or a job.
    *
    * @param id of two, the lesser was submitted earlier, or in the same second
    * @param load see {@link dev.lanternfish.scheduler.Demand#load}
+   * @param rows how many it reads, or 0 if that is not known
    * @param placed whether it has been allowed to run
    */
-  record Claim(String id, Workload workload, double load, boolean placed) {
+  record Claim(String id, Workload workload, double load, long rows, boolean placed) {
     Claim of(Workload other) {
-      return new Claim(id, other, load, placed);
+      return new Claim(id, other, load, rows, placed);
     }
 
     private String group() {
@@ -57,6 +62,7 @@ final class Places {
   private final Multiset<String> runningByGroup = HashMultiset.create();
   private final Multiset<String> runningByUser = HashMultiset.create();
   private final Map<String, Double> loadByUser = new HashMap<>();
+  private final Map<String, Long> fewestRowsByUser = new HashMap<>();
 
   /** The groups that need cores, with their weights and with their users who do. */
   private final Map<String, Integer> weights = new HashMap<>();
@@ -88,7 +94,7 @@ final class Places {
     List<Claim> waiting = new ArrayList<>(claims);
     Map<String, Workload> moving = new HashMap<>(underWay);
     claims.forEach(claim -> moving.remove(claim.id));
-    moving.forEach((id, workload) -> waiting.add(new Claim(id, workload, 0, false)));
+    moving.forEach((id, workload) -> waiting.add(new Claim(id, workload, 0, 0, false)));
     List<String> granted = new ArrayList<>();
     Comparator<Claim> order =
         Comparator.comparing((Claim claim) -> !underWay.containsKey(claim.id))
@@ -114,12 +120,14 @@ final class Places {
     runningByUser.add(claim.user());
     if (claim.needsCores()) {
       loadByUser.merge(claim.user(), claim.load, Double::sum);
+      fewestRowsByUser.merge(claim.user(), claim.rows, Math::min);
     }
   }
 
   private boolean hasRoomFor(Claim claim, int maxRunning) {
     return runningByGroup.count(claim.group()) < maxRunning
         && (!claim.needsCores()
+            || (claim.rows > 0 && claim.rows <= fewestRowsByUser.getOrDefault(claim.user(), 0L) / MUCH_LARGER)
             || loadByUser.getOrDefault(claim.user(), 0.0) < OVERCOMMIT * shareOfUser(claim));
   }
 

@@ -11,12 +11,14 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 class PlacesTest {
+  private static final long SCAN_ROWS = 24_000_000;
+
   private final List<Claim> claims = new ArrayList<>();
   private final Map<String, Workload> underWay = new HashMap<>();
 
   private void claim(Workload workload, int placed, int waiting, double load) {
     for (int i = 0; i < placed + waiting; i++) {
-      claims.add(new Claim(workload.user() + i, workload, load, i < placed));
+      claims.add(new Claim(workload.user() + i, workload, load, SCAN_ROWS, i < placed));
     }
   }
 
@@ -35,6 +37,17 @@ class PlacesTest {
   }
 
   @Test
+  void oneMuchSmallerStatementAtATimeGoesPastItsUsersScans() {
+    claim(user("ana"), 4, 296, 1);
+    claims.add(new Claim("x unknown", user("ana"), 0.5, 0, false));
+    claims.add(new Claim("y estimate", user("ana"), 0.5, 1_000_000, false));
+    claims.add(new Claim("z estimate", user("ana"), 0.5, 1_000_000, false));
+
+    assertThat(granted(100)).containsExactly("y estimate");
+    assertThat(granted(4)).isEmpty();
+  }
+
+  @Test
   void aUserGetsTheirShareOfPlacesHoweverManyOthersHold() {
     claim(user("ana"), 4, 5, 1);
     claim(new Workload("heavy", 3, "bo", false), 0, 9, 1);
@@ -44,8 +57,8 @@ class PlacesTest {
   @Test
   void jobsAndStatementsThatWaitForAGatewayNeedNoCores() {
     claim(user("ana"), 4, 0, 1);
-    claims.add(new Claim("calling", user("ana"), 0.001, false));
-    claims.add(new Claim("job", new Workload("team", 1, "ana", true), 1, false));
+    claims.add(new Claim("calling", user("ana"), 0.001, 0, false));
+    claims.add(new Claim("job", new Workload("team", 1, "ana", true), 1, 0, false));
     assertThat(granted(100)).containsExactly("calling", "job");
     assertThat(granted(4)).isEmpty();
   }
@@ -59,7 +72,7 @@ class PlacesTest {
     assertThat(granted(2)).isEmpty();
     assertThat(granted(3)).containsExactly("ana0");
 
-    claims.add(new Claim("moved", job, 0, false));
+    claims.add(new Claim("moved", job, 0, 0, false));
     assertThat(granted(2)).containsExactly("moved");
     assertThat(granted(1)).isEmpty();
   }

@@ -120,6 +120,10 @@ final class Night {
               report.addJob(
                   DigestCheck.of(rig.job, sql, name), stored, elapsed, atSubmit, atCommit));
       report.addTimeline(timeline);
+      report.addJobTime(
+          sql.rows(
+              "SELECT cause || ' ' || round(seconds) FROM system.job_time WHERE name = '%s' AND seconds >= 0.5 ORDER BY seconds DESC"
+                  .formatted(name)));
       if (second.state() == Future.State.SUCCESS) {
         DeadlineRun.printNotices(rig, deadlineJob.table());
         check("the second job", () -> deadlineJob.check(sql));

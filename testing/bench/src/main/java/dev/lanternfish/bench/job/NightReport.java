@@ -130,6 +130,11 @@ final class NightReport {
         ended);
   }
 
+  /** Takes rows of one text, each with a cause and its seconds. */
+  void addJobTime(List<List<String>> causes) {
+    add(" job_time", "%s", causes.stream().map(List::getFirst).collect(joining(", ")));
+  }
+
   void addTimeline(QuotaTimeline timeline) {
     add(
         " by 10 s",

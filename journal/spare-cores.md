@@ -1,0 +1,1 @@
+# Scans take the spare cores
