@@ -31,6 +31,13 @@ With none, a timer of 1 to 2 ms allows one request a wake-up. With 200 ms, a bur
 permits cool together. Use falls with distance whatever the setting: 98.8% at a round trip of 5 to 10 ms and 96.0% at 25
 to 50 ms. That is the price of waiting for proof of delivery.
 
+### Longer stalls
+
+On a full machine a collection stops a worker for 70 ms on average, and at times for 300. What passed 40 ms was lost. An owner that had requests waiting now keeps up to half a second of missed turns,
+and takes them at a pace a fifth higher, so the burst that comes back each second is a mild one. The windows still bound every request. Near a real limit nothing is made good.
+
+With one of 8 workers stalled for 50 to 200 ms in each 100, the simulation uses 94.0% of the quota. Its busiest 100 ms holds 1,815.
+
 ## How many owners
 
 80 workers; `OwnerCountTest` runs each row. The wait is for random arrivals at 90% of the quota.

@@ -1,1 +1,46 @@
 # Scans take the spare cores
+
+## The problem
+
+Beside 300 scans, `bench night` made useful calls with two thirds of its quota. The first guess was that each local node sized its threads for the whole machine. It did not: `cluster up` already gave each the cores divided by the workers.
+The second was that [nice 10](fair-shares.md#background-threads) was not low enough.
+
+`/proc/PID/task/*/schedstat` and the JVMs' safepoint logs showed the following on 32 cores. The night had 8 million rows and no faults, and each cell gives the cores that ran, and then those that threads waited for. Each column is one run.
+
+| Threads | First 16 s | Next 25 s | The same, with the scans held to a quarter |
+|---|---|---|---|
+| Scans in the background | | 7.8; 33.2 | 5.8; 8.2 |
+| Compilers of workers and coordinators | 8.4; 12.8 | 4.7; 7.8 | 4.7; 7.9 |
+| The threads for calls | 3.6; 6.6 | 2.4; 5.7 | 3.5; 7.3 |
+| Other drivers | 4.8; 11.3 | 2.2; 5.3 | 2.3; 5.9 |
+| Coordinators' sessions | 2.9; 4.0 | 2.4; 3.8 | 2.4; 3.7 |
+| The fake gateways | 2.4; 6.7 | 2.5; 7.1 | 3.4; 10.0 |
+| All | 29.3 | 29.9 | 29.2 |
+| A worker is stopped at a safepoint; of that, waiting to reach it | 4.4%; 0.2% | 9.6%; 2.9% | 4.9%; 0.2% |
+
+- **The machine is full without the scans.** For the first 16 s they have hardly begun, and 15 JVMs compile the same code with over a quarter of the cores.
+- **A low priority inside a JVM stops the whole JVM.** A collection waits for every thread to reach a safepoint, also for one that gets a tenth of a core. Workers stood still for up to 516 ms.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Nice 10, as it was | 50.2% of the quota in that run |
+| `SCHED_IDLE` | Worse at what was wrong: on 8 cores, workers spent up to 7.4% of their time reaching safepoints. Its one run on 32 cores, on a busy host, did not end in time |
+| Normal priority, slowed while the scans' own threads queue for a core | 78.6%, with the two changes below. But it stayed at its floor when the scans ran alone, at 1.1 to 1.6 million rows/s against 4.0. Why they still seemed to queue was not found |
+| **Normal priority, slowed while the thread for calls queues** | Chosen. It watches the thread that it protects, so it slows nothing when no calls are made |
+| Cores pinned to each local node | Not built. The cores of a slow or dead worker would idle, and the gateways need some too |
+| Pools that the leader assigns | Not built. On one full machine they would divide the same cores |
+
+The floor is a quarter of a node's cores, so that a busy neighbour cannot stop the scans. A job's drivers are never slowed, since they feed the calls.
+Only Linux counts a thread's waits. Elsewhere nothing is slowed, as nothing had a lower priority there before.
+
+Four more runs were to show each change alone. Their host was so busy that the sandbox's processors waited for 200 to 900 s in each, and they show nothing.
+
+## Beside it
+
+- [Missed permits are made good](quota-scheme.md#longer-stalls).
+- [Small queries and hedges take the quicker gateway](hedging.md#the-quicker-gateway).
+- **An estimate waited behind its user's 300 scans,** since a turn's wait for a core counts as processor time, and 3 s of that make a statement large. Ordering by the expected time would not help, as that is unknown for a plan with calls.
+  So a statement now passes its user's running ones if each reads four times its rows. It then is one of them, which lets only one such statement pass at a time.
+- **`system.job_time` blamed the quota** for any second in which one owner lacked a permit at one gateway. Each sender now measures for what part of the time it waits for permits, and for what part it is late for them. The job's second is divided by the mean of those.

@@ -69,7 +69,11 @@ public final class TaskHost implements AutoCloseable {
             });
     Timers.repeat(timer, Duration.ZERO, Duration.ofSeconds(1), this::dropForsaken);
     Timers.repeat(timer, Duration.ZERO, Duration.ofMillis(100), drivers::replaceStuckThreads);
-    Timers.repeat(timer, Duration.ZERO, Duration.ofMillis(100), () -> drivers.makeRoomForCalls(node.calls().coreWaitNanos()));
+    Timers.repeat(
+        timer,
+        Duration.ZERO,
+        Duration.ofMillis(100),
+        () -> drivers.makeRoomForCalls(node.calls().coreWaitNanos()));
     Timers.repeat(
         timer,
         Duration.ZERO,

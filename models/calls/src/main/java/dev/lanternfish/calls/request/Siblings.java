@@ -8,7 +8,9 @@ import java.util.List;
  * @param <R> a route
  */
 interface Siblings<R> {
-  /** Whether the route may take a call that has waited so long, or must leave it to a better one. */
+  /**
+   * Whether the route may take a call that has waited so long, or must leave it to a better one.
+   */
   boolean mayTake(R route, long waited, long now);
 
   boolean mayHedge(R route, Call call, long now);

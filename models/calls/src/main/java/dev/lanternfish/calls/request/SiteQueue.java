@@ -38,7 +38,9 @@ public final class SiteQueue {
       new Result.Failure(
           Answer.Reason.INPUT_TOO_LONG, "the input is longer than the model's max_input_bytes");
 
-  /** With more calls than this at one owner, a query waits for the quota rather than for replies. */
+  /**
+   * With more calls than this at one owner, a query waits for the quota rather than for replies.
+   */
   private static final int FEW_CALLS = 1000;
 
   private final SharedSite site;

@@ -75,7 +75,15 @@ public final class Accounts {
   public static List<Object> sampleMessages() {
     var times = new Reports.Times(Map.of(0, 1L), 0);
     var site =
-        new Reports.Site(0, "", "", CallStats.ZERO, times, new Reports.Races(0, 0, 0), Health.IDLE, QuotaUse.NONE);
+        new Reports.Site(
+            0,
+            "",
+            "",
+            CallStats.ZERO,
+            times,
+            new Reports.Races(0, 0, 0),
+            Health.IDLE,
+            QuotaUse.NONE);
     var claim = new Reports.Claim(Amount.ZERO, Amount.ZERO, Amount.ZERO, Amount.ZERO, null);
     var grant = new Reports.Grant(null, List.of(Reports.SiteGrant.NONE), false, 0, null);
     return List.of(

@@ -12,7 +12,13 @@ class PermitWaitsTest {
 
   /** In each 200 ms the sender waits for a permit, is late, and then has nothing to send. */
   @ParameterizedTest
-  @CsvSource({"200, 0, 1, 0", "100, 0, 0.5, 0", "170, 30, 1, 0", "60, 140, 0.5, 0.5", "10, 90, 0.25, 0.25"})
+  @CsvSource({
+    "200, 0, 1, 0",
+    "100, 0, 0.5, 0",
+    "170, 30, 1, 0",
+    "60, 140, 0.5, 0.5",
+    "10, 90, 0.25, 0.25"
+  })
   void timeIsDividedByWhatTheSenderDid(long waits, long late, double used, double missed) {
     var measure = new PermitWaits(0);
     long now = 0;

@@ -86,7 +86,8 @@ class HedgeBookTest {
     var races = new Reports.Races(wanted, site.races().won(), site.races().lost());
     CallStats stats = site.stats().plus(new CallStats(sent, 0, sent, 0, 0, 0, 0, 0));
     var reported =
-        new Reports.Site(0, "small", "ai_filter", stats, site.times(), races, Health.IDLE, QuotaUse.NONE);
+        new Reports.Site(
+            0, "small", "ai_filter", stats, site.times(), races, Health.IDLE, QuotaUse.NONE);
     Reports.Hedges granted = book.grant(account, wanted, List.of(reported), Optional.empty());
     sent = granted.allowed();
     return granted;

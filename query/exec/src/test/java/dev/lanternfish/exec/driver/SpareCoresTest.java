@@ -6,7 +6,9 @@ import java.util.Random;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** A machine of 8 cores, on which the calls' thread queues in any tenth of a second that is full. */
+/**
+ * A machine of 8 cores, on which the calls' thread queues in any tenth of a second that is full.
+ */
 class SpareCoresTest {
   private static final int CORES = 8;
   private static final long MILLISECOND = 1_000_000;

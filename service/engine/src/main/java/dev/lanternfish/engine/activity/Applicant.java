@@ -101,7 +101,8 @@ final class Applicant {
 
   synchronized Optional<Places.Claim> claim() {
     return lacksPlace() || state == State.PLACED
-        ? Optional.of(new Places.Claim(tracked.id(), workload, load, demand.rows(), state == State.PLACED))
+        ? Optional.of(
+            new Places.Claim(tracked.id(), workload, load, demand.rows(), state == State.PLACED))
         : Optional.empty();
   }
 

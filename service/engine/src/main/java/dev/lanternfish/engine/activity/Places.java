@@ -127,7 +127,8 @@ final class Places {
   private boolean hasRoomFor(Claim claim, int maxRunning) {
     return runningByGroup.count(claim.group()) < maxRunning
         && (!claim.needsCores()
-            || (claim.rows > 0 && claim.rows <= fewestRowsByUser.getOrDefault(claim.user(), 0L) / MUCH_LARGER)
+            || (claim.rows > 0
+                && claim.rows <= fewestRowsByUser.getOrDefault(claim.user(), 0L) / MUCH_LARGER)
             || loadByUser.getOrDefault(claim.user(), 0.0) < OVERCOMMIT * shareOfUser(claim));
   }
 

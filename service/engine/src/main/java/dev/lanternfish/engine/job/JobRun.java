@@ -123,7 +123,8 @@ final class JobRun {
     Progress now = tracked.progress();
     Bottleneck pace = services.calls().pace(job.queryId());
     JobClock.Cause cause = JobClock.Cause.of(now.waitingFor(), pace);
-    Progress timed = now.withTimeSpent(clock.advance(cause, services.calls().quotaUse(job.queryId())));
+    Progress timed =
+        now.withTimeSpent(clock.advance(cause, services.calls().quotaUse(job.queryId())));
     return standstill
         .reason(now, pace, tracked.processorSeconds(), remoteTable())
         .map(timed::withWaitingFor)

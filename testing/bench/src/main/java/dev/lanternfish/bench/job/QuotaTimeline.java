@@ -31,7 +31,8 @@ final class QuotaTimeline implements AutoCloseable {
           PoolCounts before = latest.getAndSet(now);
           double allowed = samples.isEmpty() ? 0 : samples.lastEntry().getValue().allowed;
           samples.put(
-              Instant.now(), new Sample(now.sum(stats -> stats.answered), allowed + now.allowedSince(before)));
+              Instant.now(),
+              new Sample(now.sum(stats -> stats.answered), allowed + now.allowedSince(before)));
         };
     sample.run();
     var _ = timer.scheduleWithFixedDelay(sample, 0, POLL.toMillis(), TimeUnit.MILLISECONDS);
