@@ -58,6 +58,7 @@ final class PieceStage {
   private final ScheduledStatement statement;
   private final Reserve reserve;
   private final Breadth breadth;
+  private final ReplayPace replayPace;
   final boolean calls;
   private final CallProgress callProgress;
   private final boolean readsAhead;
@@ -80,6 +81,7 @@ final class PieceStage {
     this.coverage = coverage;
     this.folder = folder;
     breadth = new Breadth(input.fragment);
+    replayPace = new ReplayPace(breadth.rowsPerSecond(), System.nanoTime());
     calls = input.fragment.has(ModelCall.class);
     callProgress = CallProgress.of(input.fragment);
     readsAhead = calls && input.shape.dealsSplits();
@@ -138,7 +140,8 @@ final class PieceStage {
         if (mayDeal(line)
             && (used.contains(node) || used.size() < breadth.tasks())
             && lane.size() < (calls ? 2 : 1)
-            && lane.stream().noneMatch(piece -> piece.fed)) {
+            && lane.stream().noneMatch(piece -> piece.fed)
+            && (line == Coverage.Line.FRESH || mayReplayAnother())) {
           used.add(node);
           open.add(openPiece(node, line, lane, splits));
         }
@@ -148,6 +151,17 @@ final class PieceStage {
       limited.allow(open);
     }
     return List.copyOf(open.subList(alreadyOpen, open.size()));
+  }
+
+  /** Under a LIMIT, the fresh units wait for the lost ones. */
+  private boolean mayReplayAnother() {
+    long waiting =
+        open.stream()
+            .flatMap(piece -> piece.report().stream())
+            .filter(Report.Task::waitsForQuota)
+            .count();
+    boolean otherWork = coverage.peek(Coverage.Line.FRESH).isPresent() || 2 * waiting >= lanes();
+    return !readsAhead || limited != null || replayPace.tryStart(System.nanoTime(), otherWork);
   }
 
   /** Units that were lost before stay: they may be what makes each of their workers slow. */
