@@ -31,8 +31,8 @@ A call that the late owner has is withdrawn, and not raced. If it was sent, its 
 - Not built: a substitute for a single look-up that a loading owner holds for 2 s.
 
 ## Fewer owners, fewer messages
-Eight owners lose about a second of quota when one dies, so more buy little. Beyond eight there is now one for each 4,000 requests/s: 15 at 60,000, where there were 80.
-A query of 100 calls then visits 15 and not about 57.
+Eight owners lose about a second of quota when one dies, so more buy little. Beyond eight there is now one for each 2,000 requests/s: 30 at 60,000, where there were 80.
+A query of 100 calls then visits 29 and not 57. I first chose 4,000, from the 52 µs that a call takes on one large machine. On 80 machines of two cores it took about 150 µs, and the texts' bytes called for 37 owners anyway.
 
 `bench coordinator --workers 8 --worker-memory 1g --coordinator-memory 1g --rows 200000 --quota 15000 --analysts 20 --warm-up 50 --seconds 25`, with a counter added to the links. One run each, on 8 cores of an overloaded machine, with young JVMs.
 A starved node gathers more into each message, which flatters the first column.

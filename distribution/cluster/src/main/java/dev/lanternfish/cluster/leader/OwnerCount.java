@@ -17,7 +17,7 @@ import java.util.List;
  * @param fullLoad the same beyond eight
  */
 public record OwnerCount(long requestsPerOwner, long fullLoad) {
-  public static final OwnerCount DEFAULT = new OwnerCount(500, 4000);
+  public static final OwnerCount DEFAULT = new OwnerCount(500, 2000);
 
   private static final int OWNERS_AGAINST_LOSS = 8;
 

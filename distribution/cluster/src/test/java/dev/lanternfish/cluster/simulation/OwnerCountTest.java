@@ -53,7 +53,7 @@ class OwnerCountTest {
   @Test
   void beyondEightOwnersEachHasAFullLoad() {
     assertThat(new Run(2000, OwnerCount.DEFAULT).assignment.owners()).hasSize(4);
-    assertThat(new Run(60_000, OwnerCount.DEFAULT).assignment.owners()).hasSize(15);
+    assertThat(new Run(60_000, OwnerCount.DEFAULT).assignment.owners()).hasSize(30);
   }
 
   private static final class Run {
