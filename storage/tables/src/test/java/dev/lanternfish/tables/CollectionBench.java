@@ -26,7 +26,7 @@ import java.util.stream.LongStream;
 /**
  * Times the collections of a table that has had very many commits. Run {@code fill STORE ENDPOINT
  * COMMITS}, and then {@code collect STORE ENDPOINT} with a small heap. A directory needs no real
- * endpoint. Each commit is a real entry of the log, and leaves four files of one byte.
+ * endpoint. Each commit is a real entry of the log, and leaves four empty files.
  */
 final class CollectionBench {
   private static final List<String> FILES =
@@ -76,7 +76,7 @@ final class CollectionBench {
           number -> {
             String name = (first + number) + "-" + UUID.randomUUID();
             for (String file : FILES) {
-              store.put("tables/" + table.folder() + "/" + file.formatted(name), new byte[1]);
+              store.put("tables/" + table.folder() + "/" + file.formatted(name), new byte[0]);
             }
           });
     }
