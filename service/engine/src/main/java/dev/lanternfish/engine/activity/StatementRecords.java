@@ -13,7 +13,7 @@ import java.util.Set;
 import java.util.stream.Stream;
 
 /** Turns a statement into its lasting record. */
-final class StatementRecords {
+public final class StatementRecords {
   private StatementRecords() {}
 
   static AuditRecord of(QueryInfo query, Set<RequiredPrivilege> needs, Origin origin, long userId) {
@@ -69,7 +69,7 @@ final class StatementRecords {
             .anyMatch(scan -> !(scan.source() instanceof ScanSource.Coordinator));
   }
 
-  static boolean readsRows(Set<RequiredPrivilege> needs) {
+  public static boolean readsRows(Set<RequiredPrivilege> needs) {
     return needs.stream().anyMatch(StatementRecords::readsRows);
   }
 

@@ -243,9 +243,9 @@ public final class TrackedStatement {
     recordStart = record;
   }
 
-  /** Begins to store the start record, if a statement with these needs reads a table. */
+  /** Begins to store the start record of a statement that is expected to read tables. */
   public void expectNeeds(Set<RequiredPrivilege> expected) {
-    if (recordStart instanceof StartRecord record && StatementRecords.readsRows(expected)) {
+    if (recordStart instanceof StartRecord record) {
       var _ = record.store(expected);
     }
   }

@@ -175,14 +175,14 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
       return;
     }
     ParsedStatement statement = script.getFirst();
+    boolean runsNext = client.executeFollows();
     Runnable describe =
         () ->
             keep(
                 name,
-                new Prepared(sql, statement, runner.describe(statement, declaredTypes)),
+                new Prepared(sql, statement, runner.describe(statement, declaredTypes, runsNext)),
                 statement.statement());
-    pipelined.parse(
-        client.executeFollows(), () -> attempt(statement.statement(), statement.text(), describe));
+    pipelined.parse(runsNext, () -> attempt(statement.statement(), statement.text(), describe));
   }
 
   private void keep(String name, Prepared prepared, @Nullable Statement statement) {
@@ -228,6 +228,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
                 && client.syncFollows();
     Runnable run = () -> runner.run(portal, maxRows == 0 ? Long.MAX_VALUE : maxRows, isLast);
     pipelined.execute(() -> attempt(portal.statement(), portal.text(), run));
+    runner.endEarlyStart();
     portal.forgetIfEnded();
     portals.shrink(name, portal.bytes());
   }
@@ -278,6 +279,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   @Override
   public void fail() {
     pipelined.forget();
+    runner.endEarlyStart();
     transaction.fail();
   }
 
@@ -304,6 +306,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     try {
       idleness.end();
       abandon();
+      runner.endEarlyStart();
       statements.close(null);
       transaction.close();
       portals.close(null);

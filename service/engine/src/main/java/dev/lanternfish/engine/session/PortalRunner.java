@@ -46,6 +46,7 @@ final class PortalRunner {
   private final Client client;
   private final Dispatcher dispatcher;
   private final Cancels cancels;
+  private final EarlyStart early;
   private volatile boolean listing = true;
 
   PortalRunner(
@@ -61,6 +62,7 @@ final class PortalRunner {
     this.tracker = tracker;
     this.client = client;
     this.dispatcher = dispatcher;
+    early = new EarlyStart(tracker);
   }
 
   /**
@@ -200,8 +202,13 @@ final class PortalRunner {
     }
   }
 
-  /** This can wait for the store, so a cancel or a timeout meanwhile fails it. */
-  Session.Signature describe(ParsedStatement parsed, List<SqlType> declaredTypes) {
+  /**
+   * This can wait for the store, so a cancel or a timeout meanwhile fails it.
+   *
+   * @param runsNext whether an Execute has already arrived
+   */
+  Session.Signature describe(
+      ParsedStatement parsed, List<SqlType> declaredTypes, boolean runsNext) {
     Statement statement = parsed.statement();
     var tracked = new TrackedStatement(session.user(), parsed.text());
     Future<?> timeout = tracked.cancelAfter(session.settings().duration(Setting.STATEMENT_TIMEOUT));
@@ -215,14 +222,25 @@ final class PortalRunner {
                 transaction
                     .snapshot()
                     .preview(
-                        scope, statement, (binder, query) -> binder.describe(query, declaredTypes));
+                        scope,
+                        statement,
+                        (binder, query) -> binder.describe(query, declaredTypes),
+                        needs -> {
+                          if (runsNext) {
+                            TrackedStatement run = begin(statement, parsed.text());
+                            early.keep(statement, run);
+                            run.expectNeeds(needs);
+                          }
+                        });
                 return dispatcher.describe(scope, statement, declaredTypes);
               });
       cancels.checkNotStopped();
       return signature;
     } catch (SqlException e) {
       // It will never run, so this is its record.
-      follow(tracked, statement, false);
+      early
+          .take(statement)
+          .ifPresentOrElse(run -> tracker.end(run, e), () -> follow(tracked, statement, false));
       tracker.end(tracked, e);
       throw e;
     } finally {
@@ -325,12 +343,25 @@ final class PortalRunner {
   }
 
   private TrackedStatement begin(Portal portal, Statement statement) {
-    var tracked = new TrackedStatement(session.user(), portal.text());
+    TrackedStatement tracked = begin(statement, portal.text());
+    portal.start(tracked);
+    return tracked;
+  }
+
+  private TrackedStatement begin(Statement statement, String text) {
+    if (early.take(statement).orElse(null) instanceof TrackedStatement begun) {
+      return begun;
+    }
+    var tracked = new TrackedStatement(session.user(), text);
     if (isRecorded(statement)) {
       follow(tracked, statement, Dispatcher.isListed(statement));
     }
-    portal.start(tracked);
     return tracked;
+  }
+
+  /** The Execute that had arrived has run, or will be skipped. */
+  void endEarlyStart() {
+    early.abandon();
   }
 
   /** For a statement that was not let begin. */
@@ -370,7 +401,11 @@ final class PortalRunner {
         start(requireNonNull(portal.tracked()), statement, portal.parameters(), names);
     transaction
         .snapshot()
-        .preview(scope, statement, (binder, query) -> binder.bind(query, portal.parameters()));
+        .preview(
+            scope,
+            statement,
+            (binder, query) -> binder.bind(query, portal.parameters()),
+            scope.tracked()::expectNeeds);
     Result result = dispatcher.run(scope, statement, maxRows);
     if (result instanceof Result.Rows rows) {
       if (portal.shape().filter(told -> !sameColumns(told.columns(), rows.columns())).isPresent()) {

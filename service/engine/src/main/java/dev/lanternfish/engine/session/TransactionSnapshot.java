@@ -1,9 +1,11 @@
 package dev.lanternfish.engine.session;
 
 import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.catalog.settings.Settings;
+import dev.lanternfish.engine.activity.StatementRecords;
 import dev.lanternfish.engine.query.OutsideSnapshots;
 import dev.lanternfish.engine.query.QueryPreview;
 import dev.lanternfish.engine.query.Services;
@@ -14,9 +16,11 @@ import dev.lanternfish.sql.statement.DataStatement;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -136,9 +140,14 @@ final class TransactionSnapshot {
   /**
    * Spares a query a round trip to S3. One that uses nothing of the catalog does not read it, and
    * for one that reads tables the audit's write runs beside that read.
+   *
+   * @param expectNeeds starts that write
    */
   void preview(
-      StatementScope scope, Statement statement, BiConsumer<Binder, DataStatement.Query> bind) {
+      StatementScope scope,
+      Statement statement,
+      BiConsumer<Binder, DataStatement.Query> bind,
+      Consumer<Set<RequiredPrivilege>> expectNeeds) {
     if (!(statement instanceof DataStatement.Query query)
         || !services.storage().store().isRemote()
         || (work != null && work.hasChanges())) {
@@ -149,8 +158,8 @@ final class TransactionSnapshot {
     if (!preview.usesCatalog() && !keepsSnapshot()) {
       skipStoreIf(() -> true);
       session.checkSession(new CatalogView(services.catalog().cached()));
-    } else if (!preview.callsModels()) {
-      scope.tracked().expectNeeds(preview.needs());
+    } else if (!preview.callsModels() && StatementRecords.readsRows(preview.needs())) {
+      expectNeeds.accept(preview.needs());
     }
   }
 

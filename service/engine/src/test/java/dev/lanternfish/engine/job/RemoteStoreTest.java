@@ -5,14 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.catalog.Bootstrap;
+import dev.lanternfish.engine.activity.QueryInfo;
+import dev.lanternfish.engine.session.CollectingClient;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.pgwire.Authenticator;
+import dev.lanternfish.pgwire.Format;
+import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.AfterEach;
@@ -116,6 +121,69 @@ class RemoteStoreTest {
 
     assertThat(read.join().error()).isNull();
     assertThat(keptRecords()).contains("second_source");
+  }
+
+  @Test
+  void theRecordOfAQueryThatArrivesWithItsExecuteIsWrittenBesideTheReadOfItsParse()
+      throws Exception {
+    node.run("CREATE TABLE source (n int)");
+    try (Session pipelined = openPipelined()) {
+      catalogAnswers = new CompletableFuture<>();
+      var read =
+          CompletableFuture.runAsync(
+              () -> {
+                pipelined.prepare("", "SELECT * FROM source", List.of());
+                pipelined.bind("", "", List.of(), List.of(Format.TEXT));
+                pipelined.execute("", 0);
+                pipelined.sync();
+              },
+              Thread::startVirtualThread);
+
+      await().until(() -> keptRecords().contains("source"));
+      assertThat(node.hasStartedAPlan()).isFalse();
+      catalogAnswers.complete(null);
+      node.endNextPlan();
+      read.join();
+    }
+
+    assertThat(store.list("audit/")).hasSize(1);
+    assertThat(statesOfReads()).containsExactly(QueryInfo.State.FINISHED);
+  }
+
+  @Test
+  void aQueryThatBeganAtItsParseAndNeverRunsEndsWithOneRecord() {
+    node.run("CREATE TABLE source (n int)");
+    try (Session pipelined = openPipelined()) {
+      pipelined.prepare("", "SELECT * FROM source", List.of());
+      pipelined.fail();
+      assertThat(statesOfReads()).containsExactly(QueryInfo.State.CANCELLED);
+
+      other.run("DROP TABLE source");
+      assertThatThrownBy(() -> pipelined.prepare("", "SELECT * FROM source", List.of()))
+          .hasMessageContaining("does not exist");
+      pipelined.fail();
+    }
+
+    assertThat(statesOfReads())
+        .containsExactlyInAnyOrder(QueryInfo.State.CANCELLED, QueryInfo.State.FAILED);
+  }
+
+  private Session openPipelined() {
+    var client =
+        new CollectingClient("test") {
+          @Override
+          public boolean executeFollows() {
+            return true;
+          }
+        };
+    return node.coordinator.open(Bootstrap.ADMINISTRATOR, "lanternfish", Map.of(), client);
+  }
+
+  private List<QueryInfo.State> statesOfReads() {
+    return node.queries().stream()
+        .filter(query -> query.sql().startsWith("SELECT"))
+        .map(QueryInfo::state)
+        .toList();
   }
 
   @Test
