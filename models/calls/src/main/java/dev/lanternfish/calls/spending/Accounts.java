@@ -200,7 +200,7 @@ public final class Accounts {
     List<Account> all = accountsOf(coordinator);
     Set<Long> pressing = urgent.removeAll(coordinator);
     boolean round = roundDue.remove(coordinator);
-    if (all.size() <= FEW_ACCOUNTS) {
+    if (round && all.size() <= FEW_ACCOUNTS) {
       return all;
     }
     List<Account> inTurn =

@@ -175,6 +175,10 @@ final class BudgetBook {
   }
 
   private Amount sum(Function<Share, Amount> part) {
-    return shares.values().stream().map(part).reduce(Amount.ZERO, Amount::plus);
+    Amount sum = Amount.ZERO;
+    for (Share share : shares.values()) {
+      sum = sum.plus(part.apply(share));
+    }
+    return sum;
   }
 }

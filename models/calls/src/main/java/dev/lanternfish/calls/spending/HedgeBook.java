@@ -1,15 +1,11 @@
 package dev.lanternfish.calls.spending;
 
-import java.util.Collection;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalDouble;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 
 /** Decides, for one call site across the cluster, when requests are hedged and how many. */
 final class HedgeBook {
@@ -65,28 +61,26 @@ final class HedgeBook {
   }
 
   /** What to remember of a site that has ended. */
-  static Optional<Latency> remember(Collection<Reports.Site> sites, Optional<Latency> before) {
-    SortedMap<Integer, Long> counts = counts(sites);
-    long timed = total(counts);
+  static Optional<Latency> remember(SiteTotals sites, Optional<Latency> before) {
+    long timed = sites.timed();
     if (timed == 0 || (timed < SAMPLES_FOR_A_MEDIAN && before.isPresent())) {
       return before;
     }
-    Latency own = Latency.of(counts);
+    Latency own = Latency.of(sites.latencies());
     double spread = before.map(Latency::spread).orElse(UNKNOWN_SPREAD);
     return Optional.of(
         timed < SAMPLES_FOR_A_SPREAD ? new Latency(own.medianMillis(), spread) : own);
   }
 
   private static OptionalDouble stragglerMillis(
-      Collection<Reports.Site> sites, Optional<Latency> remembered, double deviations) {
-    SortedMap<Integer, Long> counts = counts(sites);
-    long timed = total(counts);
+      SiteTotals sites, Optional<Latency> remembered, double deviations) {
+    long timed = sites.timed();
     Optional<Latency> usual = remembered.or(() -> usualAtOwners(sites));
     if (timed == 0 && usual.isEmpty()) {
       return OptionalDouble.empty();
     }
     Latency own =
-        timed < SAMPLES_FOR_A_MEDIAN && usual.isPresent() ? usual.get() : Latency.of(counts);
+        timed < SAMPLES_FOR_A_MEDIAN && usual.isPresent() ? usual.get() : Latency.of(sites.latencies());
     double floor =
         timed >= SAMPLES_TO_STAND_ALONE
             ? 0
@@ -99,23 +93,10 @@ final class HedgeBook {
   }
 
   /** A coordinator that has just taken a job over remembers nothing itself. */
-  private static Optional<Latency> usualAtOwners(Collection<Reports.Site> sites) {
-    return sites.stream()
-        .map(site -> site.times().usualMillis())
+  private static Optional<Latency> usualAtOwners(SiteTotals sites) {
+    return Optional.of(sites.usualMillis())
         .filter(millis -> millis > 0)
-        .max(Comparator.naturalOrder())
         .map(millis -> new Latency(millis, UNKNOWN_SPREAD));
-  }
-
-  private static SortedMap<Integer, Long> counts(Collection<Reports.Site> sites) {
-    SortedMap<Integer, Long> counts = new TreeMap<>();
-    sites.forEach(
-        site -> site.times().counts().forEach((step, n) -> counts.merge(step, n, Long::sum)));
-    return counts;
-  }
-
-  private static long total(Map<Integer, Long> counts) {
-    return counts.values().stream().mapToLong(Long::longValue).sum();
   }
 
   /** Returns how many of so many calls may leave a late owner. */
@@ -131,18 +112,10 @@ final class HedgeBook {
 
   /** {@code holder} is one owner's part in the site. */
   Reports.Hedges grant(
-      Object holder, long wanted, Collection<Reports.Site> sites, Optional<Latency> remembered) {
-    long calls = 0;
-    long won = 0;
-    long lost = 0;
-    long due = 0;
-    for (Reports.Site site : sites) {
-      calls += site.stats().calls() - site.stats().hedges();
-      won += site.races().won();
-      lost += site.races().lost();
-      due += site.races().wanted() - site.stats().hedges();
-    }
-    boolean losing = Reports.Races.areLosing(won, lost);
+      Object holder, long wanted, SiteTotals sites, Optional<Latency> remembered) {
+    long calls = sites.callsButHedges();
+    long due = sites.hedgesDue();
+    boolean losing = sites.hedgesLose();
     long share = FREE_HEDGES + calls / CALLS_PER_HEDGE;
     long earlyCap = Math.min(limit, losing ? calls / CALLS_PER_LOSING_HEDGE : share);
     long forLastFew = Math.min(2 * LAST_FEW, calls / CALLS_PER_LAST_HEDGE);

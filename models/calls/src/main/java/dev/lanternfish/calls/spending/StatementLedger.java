@@ -35,6 +35,7 @@ final class StatementLedger {
 
   private final class SiteBook {
     final Map<Holder, Reports.Site> shares = new LinkedHashMap<>();
+    final SiteTotals totals = new SiteTotals();
     final HedgeBook hedges = new HedgeBook(maxHedgesPerSite);
     final SiteJudge judge = new SiteJudge(statement.workload().waitsOutOutages());
   }
@@ -84,6 +85,7 @@ final class StatementLedger {
     for (int position = 0; position < report.sites().size(); position++) {
       Reports.Site site = report.sites().get(position);
       Reports.Site before = book(site).shares.put(new Holder(report.account(), position), site);
+      book(site).totals.replace(before, site);
       CallStats more = before == null ? site.stats() : site.stats().minus(before.stats());
       if (!more.equals(CallStats.ZERO)) {
 
@@ -106,7 +108,7 @@ final class StatementLedger {
               ? book.hedges.grant(
                   new Holder(report.account(), granted.size()),
                   site.races().wanted(),
-                  book.shares.values(),
+                  book.totals,
                   remembered(site.kind()))
               : Reports.Hedges.NONE;
       granted.add(new Reports.SiteGrant(hedges, book.judge.isInDoubt()));
@@ -122,6 +124,10 @@ final class StatementLedger {
   private void judge(SiteBook book, String worker, Reports.Site site, int workers, long now) {
     List<Health> all = new ArrayList<>();
     List<Health> live = new ArrayList<>();
+    if (book.totals.healthIfSound() instanceof Health sound) {
+      all.add(sound);
+      live.add(sound);
+    } else {
     book.shares.forEach(
         (holder, share) -> {
           Health health = share.health();
@@ -130,6 +136,7 @@ final class StatementLedger {
             live.add(health);
           }
         });
+    }
     String verdict = book.judge.judge(worker, site.health(), all, live, workers, now);
     if (failure == null && verdict != null) {
       failure = new Reports.Failure(SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, verdict);
@@ -241,7 +248,7 @@ final class StatementLedger {
         continue;
       }
       String kind = book.shares.values().iterator().next().kind();
-      HedgeBook.remember(book.shares.values(), remembered(kind))
+      HedgeBook.remember(book.totals, remembered(kind))
           .ifPresent(latency -> latencies.put(kind, latency));
     }
   }

@@ -3,7 +3,6 @@ package dev.lanternfish.calls.spending;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.model.CallStats;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
@@ -67,16 +66,16 @@ class HedgeBookTest {
   void steadyLatenciesAreHedgedSoonerButNotOnTheFirstAnswersAlone() {
     assertThat(grant(1, 0, site(2000, 0, 0, 0.2)).afterMillis()).isBetween(520L, 620L);
 
-    List<Reports.Site> young = List.of(site(50, 0, 0, 0.05));
+    SiteTotals young = totals(site(50, 0, 0, 0.05));
     assertThat(book.grant(1, 0, young, Optional.empty()).afterMillis()).isBetween(850L, 950L);
     Optional<Latency> remembered =
-        HedgeBook.remember(List.of(site(2000, 0, 0, 0.2)), Optional.empty());
+        HedgeBook.remember(totals(site(2000, 0, 0, 0.2)), Optional.empty());
     assertThat(book.grant(1, 0, young, remembered).afterMillis()).isBetween(520L, 620L);
   }
 
   @Test
   void aSiteWithNoAnswerYetUsesTheRememberedMedianOrIsNotHedged() {
-    List<Reports.Site> fresh = List.of(site(0, 0, 0));
+    SiteTotals fresh = totals(site(0, 0, 0));
     assertThat(book.grant(1, 0, fresh, Optional.empty()).afterMillis()).isZero();
     assertThat(book.grant(1, 0, fresh, Optional.of(new Latency(1000, 1))).afterMillis())
         .isEqualTo(3000);
@@ -88,9 +87,18 @@ class HedgeBookTest {
     var reported =
         new Reports.Site(
             0, "small", "ai_filter", stats, site.times(), races, Health.IDLE, QuotaUse.NONE);
-    Reports.Hedges granted = book.grant(account, wanted, List.of(reported), Optional.empty());
+    Reports.Hedges granted = book.grant(account, wanted, totals(reported), Optional.empty());
     sent = granted.allowed();
     return granted;
+  }
+
+  /** Each has an earlier report, which must leave no trace. */
+  private static SiteTotals totals(Reports.Site site) {
+    var totals = new SiteTotals();
+    Reports.Site earlier = site(40, 3, 20, 2);
+    totals.replace(null, earlier);
+    totals.replace(earlier, site);
+    return totals;
   }
 
   /** Log-normal around 300 ms, with 1% that take 30 s. */
@@ -124,7 +132,7 @@ class HedgeBookTest {
   @Test
   void evenAnswersThatNeverVaryGetSomeTimeBeyondTheMedian() {
     assertThat(
-            book.grant(1, 0, List.of(site(0, 0, 0)), Optional.of(new Latency(1000, 0)))
+            book.grant(1, 0, totals(site(0, 0, 0)), Optional.of(new Latency(1000, 0)))
                 .afterMillis())
         .isEqualTo(1300);
   }
