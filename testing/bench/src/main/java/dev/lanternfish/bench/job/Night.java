@@ -8,6 +8,7 @@ import dev.lanternfish.bench.storage.Timings;
 import dev.lanternfish.cli.demo.DigestCheck;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.tickets.Tickets;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,6 +17,7 @@ import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Future;
 import java.util.concurrent.FutureTask;
+import java.util.function.Consumer;
 
 /**
  * One run of {@link NightBench} on a prepared cluster. The analysts, the scans, the feed and the
@@ -77,10 +79,11 @@ final class Night {
     var timeline = new QuotaTimeline(this::counts);
     PoolCounts atSubmit = counts();
     int earlierQueries = analysts.waitsAfter(0).queries().size();
-    Future<Duration> job = start(() -> rig.runJob(name));
+    Consumer<SQLException> refused = e -> report.addFailure("submitting again: " + e.getMessage());
+    Future<Duration> job = start(() -> rig.runJob(name, "", rig.job.statement(name), refused));
     String deadline = " DEADLINE '%d seconds'".formatted(settings.deadlineSeconds);
     Future<Duration> second =
-        start(() -> rig.runJob(deadlineJob.table(), deadline, deadlineJob.statement()));
+        start(() -> rig.runJob(deadlineJob.table(), deadline, deadlineJob.statement(), refused));
     Future<Double> feed = start(() -> feeder.run(rig::connectToAny, settings.writers, job::isDone));
     Future<?> progress = start(() -> printProgress(analysts, scanned, List.of(job, second)));
     var faults = new NightFaults(rig, pool, settings.faults, this::shareOfCallsMade);
@@ -140,6 +143,9 @@ final class Night {
     check("the feed", () -> report.addFeed(feeder, elapsed));
     report.addStore(ofNodes, elapsed);
     report.addFaults(faults.inflicted(), timeline, waits);
+    if (settings.faultLog instanceof Path log) {
+      check("the log of faults", () -> report.addFaults(NightFaults.read(log), timeline, waits));
+    }
     check("the limits", atEnd::checkLimits);
     if (report.passed()) {
       check("removing the fed rows", this::removeFedRows);

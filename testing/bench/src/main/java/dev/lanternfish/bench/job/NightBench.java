@@ -7,9 +7,11 @@ import dev.lanternfish.bench.job.NightFaults.Fault;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.server.NodeMemory;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -54,6 +56,11 @@ public final class NightBench implements Callable<Integer> {
       description =
           "Any of ${COMPLETION-CANDIDATES}. All but the last by default, which goes alone or with GATEWAY. With --connect, faults are up to you.")
   List<Fault> faults = List.of(Fault.SLOW_WORKER, Fault.WORKER, Fault.LEADER, Fault.GATEWAY);
+
+  @Option(
+      names = "--fault-log",
+      description = "A file of your own faults to judge, read at the end: lines of Unix seconds and a text.")
+  @Nullable Path faultLog;
 
   @Option(
       names = "--scans-alone",

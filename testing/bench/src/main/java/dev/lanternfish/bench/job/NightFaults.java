@@ -6,6 +6,9 @@ import com.google.common.base.Stopwatch;
 import com.google.common.util.concurrent.Futures;
 import dev.lanternfish.cli.local.LocalNode;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -114,6 +117,19 @@ final class NightFaults implements AutoCloseable {
     Instant now = Instant.now();
     inflicted.add(new Inflicted(line, now, now.plus(JUDGED)));
     System.out.println(line);
+  }
+
+  /** Reads faults that someone else inflicted. Each line has Unix seconds, a space and a text. */
+  static List<Inflicted> read(Path log) throws IOException {
+    List<Inflicted> faults = new ArrayList<>();
+    for (String line : Files.readAllLines(log)) {
+      if (!line.isBlank()) {
+        String[] fields = line.strip().split(" +", 2);
+        Instant at = Instant.ofEpochMilli(Math.round(1e3 * Double.parseDouble(fields[0])));
+        faults.add(new Inflicted(fields[fields.length - 1], at, at.plus(JUDGED)));
+      }
+    }
+    return faults;
   }
 
   List<Inflicted> inflicted() {

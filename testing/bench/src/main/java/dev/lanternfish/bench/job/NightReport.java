@@ -13,6 +13,7 @@ import dev.lanternfish.fakemodel.Stats;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.ToDoubleFunction;
 
 /** A night's figures, in about 2,000 characters. Calls and bills are as the gateways count them. */
@@ -20,7 +21,7 @@ final class NightReport {
   private static final int FAILURE_CHARACTERS = 300;
 
   private final StringBuilder lines = new StringBuilder();
-  private final List<String> failures = new ArrayList<>();
+  private final List<String> failures = new CopyOnWriteArrayList<>();
 
   /**
    * @param stored how many of its answers the night before has bought

@@ -34,6 +34,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A cluster with its tickets loaded and its gateway defined. */
@@ -206,12 +208,34 @@ final class Rig implements AutoCloseable {
 
   Duration runJob(String name, String clauses, String statement)
       throws SQLException, InterruptedException {
+    List<SQLException> refusals = new ArrayList<>();
+    Duration elapsed = runJob(name, clauses, statement, refusals::add);
+    if (!refusals.isEmpty()) {
+      throw refusals.getFirst();
+    }
+    return elapsed;
+  }
+
+  /**
+   * @param refused is told if submitting it again fails, after which the job is still awaited
+   */
+  Duration runJob(String name, String clauses, String statement, Consumer<SQLException> refused)
+      throws SQLException, InterruptedException {
+    var tries = new AtomicInteger();
     long start = System.nanoTime();
     try (var session = new RetryingSession(this::connect, HashMultiset.create())) {
       return session.call(
           sql -> {
             // Its name is its receipt, so it runs once however often it is submitted.
-            sql.run("SUBMIT JOB " + name + clauses + " AS " + statement);
+            boolean first = tries.getAndIncrement() == 0;
+            try {
+              sql.run("SUBMIT JOB " + name + clauses + " AS " + statement);
+            } catch (SQLException e) {
+              if (first || RetryingSession.isTransient(e)) {
+                throw e;
+              }
+              refused.accept(e);
+            }
             // Notices of the progress keep the connection from falling silent.
             sql.run("WAIT FOR JOB " + name);
             return Duration.ofNanos(System.nanoTime() - start);
