@@ -80,14 +80,19 @@ Starting sooner spends the cap before the youngest qualify. At 100,000 rows noth
 
 In a pool with medians of 150, 300, 400 and 600 ms, every `LIMIT 100` had some calls on the slowest, and its hedges were timed by the mixture. A job does not mind which gateway it gets.
 So a query of up to 1,000 calls at an owner, and any hedge, now waits for a quicker gateway that costs no more, for half of the difference in their usual times. After that any gateway may take it, so no permit idles for long.
-In one short night each, with [other changes](spare-cores.md), the median of `LIMIT 100` went from 2.8 to 1.1 s, and its calls from 105.1 to 101.5.
+In one short night each, with [other changes](spare-cores.md), the median of `LIMIT 100` went from 2.8 to 1.1 s, and its calls from 105.1 to 101.5. By itself, in the simulation of two gateways of 0.3 and 1.5 s beside a job, it takes a query of 100 calls from 3.5 s to under 1.5.
 
 ## A straggler that was never hedged
 
-About one `LIMIT 100` in a night waited out a slow answer. By reading, a stall could use up all three of its site's allowances. An owner that had just been told to wait for older requests reported again before it had recounted, and so claimed the late allowance for young ones.
-And the allowance for the last few opened at 32 due requests, which a query of 100 hardly ever passes. The count is now dropped when the age rises, and the last allowance opens only for half as many requests as it holds.
+About one `LIMIT 100` in a night waited out a slow answer. A stall could use up all three of its site's allowances. An owner that had just been told to wait for older requests reported again before it had recounted, and so claimed the late allowance for young ones.
+And the allowance for the last few opened at 32 due requests, which a query of 100 hardly ever passes. The count is now dropped when the age rises, and the last allowance opens only for half as many requests as it holds. In the simulation, a query whose first 25 calls take 4 s had waited 40 s for its straggler.
 
 ## `LIMIT 100` where 1% pass
 
 It takes about 10,000 calls, and the promise lets only the rows that are lacking, and the slack, be undecided at once. With 8 workers that is 164 at first and 64 at the end, or 30 s of round trips of a third of a second.
 Going by the pass rate would be faster, but the next rows might all pass. So it stays, and `model_sub_batch` buys the speed with calls. This is arithmetic, and was not measured again.
+
+## The cost of a grant
+
+On 80 workers, answering owners' reports took 25% to 35% of each coordinator's CPU. Each answer merged every owner's histogram, and any urgent report carried the owner's other accounts with it, the job's included.
+The sums now follow each report, and between rounds only the urgent accounts report. The gain was not measured.

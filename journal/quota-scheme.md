@@ -36,7 +36,7 @@ to 50 ms. That is the price of waiting for proof of delivery.
 On a full machine a collection stops a worker for 70 ms on average, and at times for 300. What passed 40 ms was lost. An owner that had requests waiting now keeps up to half a second of missed turns,
 and takes them at a pace a fifth higher, so the burst that comes back each second is a mild one. The windows still bound every request. Near a real limit nothing is made good.
 
-With one of 8 workers stalled for 50 to 200 ms in each 100, the simulation uses 94.0% of the quota. Its busiest 100 ms holds 1,815.
+With one of 8 workers stalled for 50 to 200 ms in each 100, the simulation uses 94.0% of the quota, against 89.2%. Its busiest 100 ms holds 1,815, against 1,537.
 
 ## How many owners
 

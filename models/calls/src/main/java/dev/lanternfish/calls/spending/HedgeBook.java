@@ -80,7 +80,9 @@ final class HedgeBook {
       return OptionalDouble.empty();
     }
     Latency own =
-        timed < SAMPLES_FOR_A_MEDIAN && usual.isPresent() ? usual.get() : Latency.of(sites.latencies());
+        timed < SAMPLES_FOR_A_MEDIAN && usual.isPresent()
+            ? usual.get()
+            : Latency.of(sites.latencies());
     double floor =
         timed >= SAMPLES_TO_STAND_ALONE
             ? 0
@@ -111,8 +113,7 @@ final class HedgeBook {
   }
 
   /** {@code holder} is one owner's part in the site. */
-  Reports.Hedges grant(
-      Object holder, long wanted, SiteTotals sites, Optional<Latency> remembered) {
+  Reports.Hedges grant(Object holder, long wanted, SiteTotals sites, Optional<Latency> remembered) {
     long calls = sites.callsButHedges();
     long due = sites.hedgesDue();
     boolean losing = sites.hedgesLose();

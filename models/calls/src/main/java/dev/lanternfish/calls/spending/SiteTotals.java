@@ -79,6 +79,15 @@ final class SiteTotals {
     return troubled > 0
         ? null
         : new Health(
-            answers, replies, 0, 0, "", Health.Check.NONE, Health.Standing.SOUND, Bottleneck.NO_CALLS, null, Set.of());
+            answers,
+            replies,
+            0,
+            0,
+            "",
+            Health.Check.NONE,
+            Health.Standing.SOUND,
+            Bottleneck.NO_CALLS,
+            null,
+            Set.of());
   }
 }

@@ -128,14 +128,14 @@ final class StatementLedger {
       all.add(sound);
       live.add(sound);
     } else {
-    book.shares.forEach(
-        (holder, share) -> {
-          Health health = share.health();
-          all.add(health);
-          if (!health.isPending() || isRecent(holder, now)) {
-            live.add(health);
-          }
-        });
+      book.shares.forEach(
+          (holder, share) -> {
+            Health health = share.health();
+            all.add(health);
+            if (!health.isPending() || isRecent(holder, now)) {
+              live.add(health);
+            }
+          });
     }
     String verdict = book.judge.judge(worker, site.health(), all, live, workers, now);
     if (failure == null && verdict != null) {

@@ -59,7 +59,8 @@ public final class NightBench implements Callable<Integer> {
 
   @Option(
       names = "--fault-log",
-      description = "A file of your own faults to judge, read at the end: lines of Unix seconds and a text.")
+      description =
+          "A file of your own faults to judge, read at the end: lines of Unix seconds and a text.")
   @Nullable Path faultLog;
 
   @Option(
