@@ -1,5 +1,9 @@
 package dev.lanternfish.calls.answers;
 
+import java.util.BitSet;
+import java.util.ArrayList;
+import dev.lanternfish.cluster.ShardAssignment;
+
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.ObjectStore;
@@ -41,9 +45,70 @@ public final class SyntheticAnswers {
     }
   }
 
+  /**
+   * Adds at least so many, in the runs that merges would leave, but writes each only once and many
+   * at a time. The answers that were there stay in their own files.
+   */
+  public void addRuns(long count) {
+    Stored stored = answerAt(System.currentTimeMillis());
+    int answerBytes = Entry.of(new CallKey(0, 0, 0, 0), stored).bytes().length;
+    List<AnswerFile> runs = plannedRuns(count, answerBytes, stored);
+    runs.sort(AnswerFile.SMALLEST_FIRST.reversed());
+    Concurrently.forEach(
+        runs,
+        2 * Runtime.getRuntime().availableProcessors(),
+        run -> write(run, Math.ceilDiv(run.size(), answerBytes), stored));
+    var _ = manifest.sweep();
+  }
+
+  private List<AnswerFile> plannedRuns(long count, int answerBytes, Stored stored) {
+    CompactionPolicy policy = CompactionPolicy.DEFAULT;
+    long inFirstRun = (long) IN_A_SEGMENT * policy.leastSegments();
+    List<AnswerFile> runs = new ArrayList<>();
+    for (long left = count; left > 0; left -= inFirstRun) {
+      runs.add(plannedRun(Segment.allShards(), Math.min(left, inFirstRun) * answerBytes, stored));
+      for (List<AnswerFile> due = policy.choose(runs, 0); !due.isEmpty(); due = policy.choose(runs, 0)) {
+        runs.removeAll(due);
+        List<BitSet> ranges = CompactionPolicy.outputs(due);
+        long bytes = Math.ceilDiv(due.stream().mapToLong(AnswerFile::size).sum(), ranges.size());
+        ranges.forEach(range -> runs.add(plannedRun(range, bytes, stored)));
+      }
+    }
+    return runs;
+  }
+
+  private AnswerFile plannedRun(BitSet shards, long bytes, Stored stored) {
+    BitSet bits = (BitSet) shards.clone();
+    bits.set(ShardAssignment.SHARDS);
+    var name = new Segment.Name(stored.storedAtMillis(), stored.expiresAtMillis(), Segment.newSeries(), bits);
+    return new AnswerFile(CacheNamespace.runPrefix(namespace) + name, name, bytes);
+  }
+
+  /** Each key is drawn from its own stretch of its shard, so they come in a run's order. */
+  private void write(AnswerFile run, long count, Stored stored) {
+    BitSet shards = run.name().possibleShards();
+    long inShard = Math.ceilDiv(count, shards.cardinality());
+    long stretch = Long.MAX_VALUE / inShard;
+    var random = ThreadLocalRandom.current();
+    try (ObjectStore.Upload upload = store.create(run.key())) {
+      var writer = new RunWriter(upload);
+      for (int shard : shards.stream().toArray()) {
+        for (long i = 0; i < inShard; i++) {
+          long inOrder = (i * stretch + random.nextLong(stretch)) << 1;
+          writer.add(Entry.of(new CallKey(shard, inOrder, random.nextLong(), random.nextLong()), stored));
+        }
+      }
+      var _ = writer.finish();
+    }
+  }
+
+  private static Stored answerAt(long now) {
+    return new Stored(now, now + Duration.ofDays(31).toMillis(), 1, new byte[1]);
+  }
+
   private void addSegment(int count) {
     long now = System.currentTimeMillis();
-    var stored = new Stored(now, now + Duration.ofDays(31).toMillis(), 1, new byte[1]);
+    Stored stored = answerAt(now);
     var random = ThreadLocalRandom.current();
     List<Entry> entries =
         Stream.generate(

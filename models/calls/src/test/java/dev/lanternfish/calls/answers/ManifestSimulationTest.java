@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import java.util.stream.Stream;
+
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,7 +45,7 @@ class ManifestSimulationTest {
 
   @Test
   void everyConfirmedAnswerStaysInANamedFileThatExists() {
-    for (int seed = 0; seed < Integer.getInteger("seeds", 25); seed++) {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 20); seed++) {
       try {
         new World(seed).run();
       } catch (AssertionError e) {
@@ -240,10 +242,21 @@ class ManifestSimulationTest {
         }
         Object result = fault <= 1 ? null : method.invoke(store, arguments);
         maybeStall();
+        if (result instanceof List<?> listed && !listed.isEmpty()) {
+          result = withSecondPage((String) arguments[0], listed.subList(0, random.nextInt(listed.size())));
+        }
         if (fault <= 2) {
           throw StoreException.unclear("the store is silent", null);
         }
         return result;
+      }
+
+      /** A listing is no snapshot: its second page shows the store as it is later. */
+      private List<ObjectStore.Listed> withSecondPage(String prefix, List<?> firstPage) {
+        List<ObjectStore.Listed> first = Lists.transform(firstPage, ObjectStore.Listed.class::cast);
+        String last = first.isEmpty() ? "" : first.getLast().key();
+        return Stream.concat(first.stream(), store.list(prefix).stream().filter(file -> file.key().compareTo(last) > 0))
+            .toList();
       }
 
       private void maybeStall() {

@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
+
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static java.util.stream.Collectors.toSet;
@@ -123,6 +126,18 @@ class RunsTest {
         .allMatch(page -> directory.pages.get(directory.pageOf(page.first())).equals(page));
     assertThat(pages).allMatch(page -> directory.pageOf(page.first() + 1) == -1);
     assertThat(folder).isEmptyDirectory();
+  }
+
+  @Test
+  void aBenchmarksRunsAreSoundAndNamed() {
+    upload(samples.entries(1, 1));
+
+    new SyntheticAnswers(store).addRuns(50_000);
+
+    store.list("").forEach(file -> AnswerFiles.verify(store, file));
+    AnswerFile run = Iterables.getOnlyElement(manifests.read(NAMESPACE).runs());
+    assertThat(Iterators.size(new SortedAnswers(store, run.listed(), 1 << 20).of(Segment.allShards())))
+        .isBetween(50_000, 52_000);
   }
 
   @Test

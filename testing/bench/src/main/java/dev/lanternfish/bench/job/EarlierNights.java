@@ -43,7 +43,7 @@ final class EarlierNights {
       if (rig.isLocal()) {
         rig.cluster().down();
       }
-      new SyntheticAnswers(store).add(count, true);
+      new SyntheticAnswers(store).addRuns(count);
     }
     if (rig.isLocal()) {
       rig.cluster().up();
