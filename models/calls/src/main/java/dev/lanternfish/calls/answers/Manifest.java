@@ -1,9 +1,13 @@
 package dev.lanternfish.calls.answers;
 
+import java.util.ArrayList;
+import com.google.common.collect.Lists;
+
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
+import dev.lanternfish.calls.answers.Buyers.Purchase;
 import dev.lanternfish.cluster.ShardAssignment;
 import java.util.Collection;
 import java.util.LinkedHashMap;
@@ -27,7 +31,8 @@ record Manifest(
     ImmutableMap<String, AnswerFile> files,
     ImmutableSet<Long> removed,
     ImmutableSet<Long> undeleted,
-    long removals) {
+    long removals,
+    Buyers buyers) {
   static final int MOST_REMOVED = 1024;
 
   /** For a writer that cannot say when its files were created. */
@@ -39,8 +44,27 @@ record Manifest(
    * @param added the sizes of files that exist, by key
    * @param removed keys whose answers are in the added files, or have expired
    * @param since {@link #removals} of a version from before the added files were created
+   * @param purchases who bought the added answers, if that is known. A merge has none
    */
-  record Change(Map<String, Long> added, List<String> removed, long since) {
+  record Change(Map<String, Long> added, List<String> removed, long since, List<Purchase> purchases) {
+    Change(Map<String, Long> added, List<String> removed, long since) {
+      this(added, removed, since, List.of());
+    }
+
+    Change boughtBy(List<Purchase> buyers) {
+      return new Change(added, removed, since, buyers);
+    }
+
+    /** What it adds to the answers, as opposed to moving them. */
+    private List<Purchase> additions(List<AnswerFile> newFiles) {
+      if (!removed.isEmpty() || newFiles.isEmpty()) {
+        return List.of();
+      }
+      return purchases.isEmpty()
+          ? Lists.transform(newFiles, file -> Purchase.of(Buyers.UNKNOWN, file.name().possibleShards()))
+          : purchases;
+    }
+
     static Change of(Collection<AnswerFile> added, List<String> removed, long since) {
       return new Change(
           added.stream().collect(ImmutableMap.toImmutableMap(AnswerFile::key, AnswerFile::size)),
@@ -59,7 +83,7 @@ record Manifest(
         ImmutableMap.of(),
         ImmutableSet.copyOf(removed),
         ImmutableSet.copyOf(removed),
-        (nowMillis << 16) + (1L << 32));
+        (nowMillis << 16) + (1L << 32), Buyers.NONE);
   }
 
   static long hash(String key) {
@@ -112,11 +136,15 @@ record Manifest(
   Manifest with(Collection<Change> changes) {
     Map<String, AnswerFile> named = new LinkedHashMap<>(files);
     Set<Long> gone = new LinkedHashSet<>();
+    List<Purchase> purchases = new ArrayList<>();
     for (Change change : changes) {
-      change.added().entrySet().stream()
-          .filter(file -> lacks(file.getKey(), file.getValue()))
-          .flatMap(file -> AnswerFile.of(file.getKey(), file.getValue()).stream())
-          .forEach(file -> named.put(file.key(), file));
+      List<AnswerFile> added =
+          change.added().entrySet().stream()
+              .filter(file -> lacks(file.getKey(), file.getValue()))
+              .flatMap(file -> AnswerFile.of(file.getKey(), file.getValue()).stream())
+              .toList();
+      added.forEach(file -> named.put(file.key(), file));
+      purchases.addAll(change.additions(added));
     }
     for (Change change : changes) {
       change.removed().forEach(named::remove);
@@ -127,7 +155,9 @@ record Manifest(
         ImmutableMap.copyOf(named),
         Sets.union(removed, gone).immutableCopy(),
         Sets.union(undeleted, gone).immutableCopy(),
-        removals + gone.size());
+        removals + gone.size(),
+        // Both rise, and the second differs between histories.
+        buyers.with(purchases, version + removals));
   }
 
   /** Notes that the files with these hashes are deleted, and forgets the oldest such removals. */
@@ -142,11 +172,10 @@ record Manifest(
         version,
         files,
         ImmutableSet.copyOf(Iterables.skip(removed, (int) forgotten)),
-        left,
-        removals);
+        left, removals, buyers);
   }
 
   Manifest asVersion(long number) {
-    return new Manifest(number, files, removed, undeleted, removals);
+    return new Manifest(number, files, removed, undeleted, removals, buyers);
   }
 }

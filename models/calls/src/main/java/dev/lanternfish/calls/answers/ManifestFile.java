@@ -91,6 +91,7 @@ record ManifestFile(
         out.writeLong(hash);
         out.writeBoolean(manifest.undeleted().contains(hash));
       }
+      manifest.buyers().write(out);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -117,7 +118,7 @@ record ManifestFile(
         }
       }
       return new Manifest(
-          version, files.buildOrThrow(), removed.build(), undeleted.build(), removals);
+          version, files.buildOrThrow(), removed.build(), undeleted.build(), removals, Buyers.read(in));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -93,7 +93,7 @@ final class ManifestWriters implements Manifests {
     rpc.handleBlocking(
         PEEK, (_, known) -> peekHere(known).map(packed::getUnchecked).orElse(new byte[0]));
     rpc.handle(ENTER, (_, sent) -> serving(sent.namespace()).enter(sent.change(), sent.urgent()));
-    rpc.handleBlocking(POOL, (_, frame) -> poolHere(ByteBuffer.wrap(frame)));
+    rpc.handleBlocking(POOL, (from, frame) -> poolHere(from, ByteBuffer.wrap(frame)));
   }
 
   /** The caller may have missed an erasure, and looks for its marker when it is refused. */
@@ -146,6 +146,11 @@ final class ManifestWriters implements Manifests {
       retirements.checkLater(List.of(namespace));
       return Optional.empty();
     }
+  }
+
+  @Override
+  public long buyer() {
+    return rpc.self().incarnation();
   }
 
   @Override
@@ -211,14 +216,14 @@ final class ManifestWriters implements Manifests {
         .filter(Receipt::accepted);
   }
 
-  private Receipt poolHere(ByteBuffer frame) {
+  private Receipt poolHere(Peer buyer, ByteBuffer frame) {
     ManifestWriter writer = serving(frame.getLong());
     boolean urgent = frame.get() == 1;
     List<Entry> answers = new ArrayList<>();
     if (!Entry.scan(Arrays.copyOfRange(frame.array(), frame.position(), frame.limit()), answers)) {
       throw new SqlException(SqlState.DATA_CORRUPTED, "answers were damaged on their way");
     }
-    return await(writer.pool(answers, urgent));
+    return await(writer.pool(buyer.incarnation(), answers, urgent));
   }
 
   private static Receipt await(CompletableFuture<Receipt> receipt) {

@@ -7,6 +7,9 @@ import java.util.Optional;
 
 /** A worker's way to the namespaces' manifests. Methods block, and any thread may use them. */
 interface Manifests {
+  /** This worker, as {@link Buyers} knows it. */
+  long buyer();
+
   /** Has every change that was confirmed before this call. */
   Manifest read(long namespace);
 

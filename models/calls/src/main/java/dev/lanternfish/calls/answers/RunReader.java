@@ -18,6 +18,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
@@ -42,10 +43,10 @@ final class RunReader implements AutoCloseable {
   final AnswerFile file;
 
   /**
-   * Its answers that are newer than this are in the node's index of segments too, as far as their
-   * shards are loaded. So a look-up that has one from that time or later need not search it.
+   * For each shard, a time after which its answers are in the node's index of segments too. So a
+   * look-up that has one from that time or later need not search it.
    */
-  volatile long indexedAfterMillis;
+  private final AtomicLongArray indexedAfterMillis;
 
   private final ObjectStore store;
   private final RunCache cache;
@@ -62,17 +63,17 @@ final class RunReader implements AutoCloseable {
       AnswerFile file,
       RunCache cache,
       Runnable onFetch,
-      long indexedAfterMillis) {
+      long[] indexedAfterMillis) {
     this.store = store;
     this.file = file;
-    this.indexedAfterMillis = indexedAfterMillis;
+    this.indexedAfterMillis = new AtomicLongArray(indexedAfterMillis);
     this.cache = cache;
     this.onFetch = onFetch;
   }
 
   /** As {@link RunCopy#find}, but it may pass over an answer that is no newer than the time. */
   @Nullable Entry find(CallKey key, long afterMillis) {
-    if (indexedAfterMillis <= afterMillis) {
+    if (indexedAfterMillis.get(key.shard()) <= afterMillis) {
       return null;
     }
     if (copy instanceof RunCopy open) {
@@ -218,10 +219,26 @@ final class RunReader implements AutoCloseable {
     }
   }
 
-  /** No answer of it that the index may lack is newer than this. */
-  long newestUnindexedMillis() {
+  /** None of its answers in the shard that the index may lack is newer than this. */
+  long newestUnindexedMillis(int shard) {
     return Math.min(
-        indexedAfterMillis, copy().map(open -> open.directory.newestMillis).orElse(Long.MAX_VALUE));
+        indexedAfterMillis.get(shard),
+        copy instanceof RunCopy open ? open.directory.newestMillis : Long.MAX_VALUE);
+  }
+
+  /** From now on, every look-up in these shards searches it. Says whether any did not before. */
+  boolean search(BitSet shards) {
+    return shards.stream()
+            .filter(shard -> indexedAfterMillis.getAndSet(shard, Long.MAX_VALUE) != Long.MAX_VALUE)
+            .count()
+        > 0;
+  }
+
+  /** Those of the shards in which a miss must search it. */
+  BitSet unindexed(BitSet shards) {
+    BitSet unindexed = new BitSet();
+    shards.stream().filter(shard -> indexedAfterMillis.get(shard) > Long.MIN_VALUE).forEach(unindexed::set);
+    return unindexed;
   }
 
   private void warnOfDamage() {

@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.answers;
 
+import java.util.function.Function;
+import java.util.Arrays;
+
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
@@ -30,9 +33,8 @@ import org.slf4j.LoggerFactory;
  * One namespace's files, as the manifest last named them to this node, and the readers of its runs.
  * A missing run fails the look-ups that need it. Any thread may use it.
  *
- * <p>An owner has indexed the segments of its shards, and mostly bought their answers itself. So a
- * run that was merged from segments since its last load tells it nothing, and stays unopened until
- * the index forgets those. See {@link RunReader#indexedAfterMillis}.
+ * <p>An owner has indexed the segments of its shards. While no other worker adds to those, a run that
+ * is merged from segments tells it nothing. So that stays unopened until the index forgets them.
  */
 final class Runs implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Runs.class);
@@ -82,6 +84,10 @@ final class Runs implements AutoCloseable {
   /** Rises whenever the runs change, or the way that they are searched. */
   private volatile long changes;
 
+  /** The shards whose segments the index has all taken, with {@link Buyers#stampOfOthers} then. */
+  private final Map<Integer, Long> indexedAt = new HashMap<>();
+
+  private int indexGeneration;
   private boolean closed;
 
   Runs(ObjectStore store, long namespace, RunCache cache, Manifests manifests) {
@@ -91,10 +97,7 @@ final class Runs implements AutoCloseable {
     this.manifests = manifests;
   }
 
-  /**
-   * Takes up a manifest that is read after this call begins, and that callers share. All its runs
-   * are searched from then on. Blocks.
-   */
+  /** Takes up a manifest that is read after this call begins, and that callers share. Blocks. */
   @CanIgnoreReturnValue
   Manifest refresh() {
     long before = refreshesBegun;
@@ -103,8 +106,7 @@ final class Runs implements AutoCloseable {
         refreshesBegun = refreshesBegun + 1;
         Manifest manifest = manifests.read(namespace);
         synchronized (this) {
-          install(manifest, readersOf(view, manifest, Long.MAX_VALUE));
-          searchAll();
+          install(manifest, readersOf(manifest));
         }
         refreshed = manifest;
         refreshEnded = refreshesBegun;
@@ -123,46 +125,91 @@ final class Runs implements AutoCloseable {
    * will need of the new runs is fetched first, so that none waits. Blocks.
    */
   void follow(BitSet shards) {
-    long before = changes;
-    View old = view;
-    if (before == 0
-        || !(manifests.peek(namespace, old.manifest()).orElse(null) instanceof Manifest next)) {
+    Manifest known = view.manifest();
+    if (changes == 0 || !(manifests.peek(namespace, known).orElse(null) instanceof Manifest next)) {
       return;
     }
-    if (next.version() <= old.manifest().version()) {
+    if (next.version() <= known.version()) {
       // Its writer lags, or the manifest was deleted and counts from one again.
       refresh();
       return;
     }
-    // The new runs have the answers of the runs that are gone, and else only those of segments.
-    long indexedAfter =
-        old.runs().stream()
-            .filter(run -> !next.names(run.file.key()))
-            .mapToLong(RunReader::newestUnindexedMillis)
-            .max()
-            .orElse(Long.MIN_VALUE);
-    List<RunReader> readers = readersOf(old, next, indexedAfter);
-    warm(readers.stream().filter(run -> run.indexedAfterMillis > Long.MIN_VALUE).toList(), shards);
+    long before;
+    List<RunReader> readers;
+    List<RunReader> added;
+    synchronized (this) {
+      if (next.version() <= view.manifest().version()) {
+        return;
+      }
+      before = changes;
+      readers = readersOf(next);
+      added = readers.stream().filter(run -> !view.runs().contains(run)).toList();
+    }
+    warm(added, run -> run.unindexed(shards));
     synchronized (this) {
       if (changes == before) {
         install(next, readers);
       } else {
-        Sets.difference(Set.copyOf(readers), Set.copyOf(old.runs())).forEach(RunReader::close);
+        added.forEach(RunReader::close);
       }
     }
   }
 
-  private List<RunReader> readersOf(View old, Manifest manifest, long indexedAfterMillis) {
-    Map<AnswerFile, RunReader> known = Maps.uniqueIndex(old.runs(), run -> run.file);
+  /** New runs have the answers of the runs that are gone, and else only those of segments. */
+  private List<RunReader> readersOf(Manifest manifest) {
+    long[] indexedAfter = new long[ShardAssignment.SHARDS];
+    BitSet indexed = stillIndexed(manifest);
+    Arrays.setAll(
+        indexedAfter,
+        shard ->
+            !indexed.get(shard)
+                ? Long.MAX_VALUE
+                : view.byShard().get(shard).stream()
+                    .filter(run -> !manifest.names(run.file.key()))
+                    .mapToLong(run -> run.newestUnindexedMillis(shard))
+                    .max()
+                    .orElse(Long.MIN_VALUE));
+    Map<AnswerFile, RunReader> known = Maps.uniqueIndex(view.runs(), run -> run.file);
     return manifest.runs().stream()
         .sorted(AnswerFile.SMALLEST_FIRST)
         .map(
             file ->
                 known.get(file) instanceof RunReader run
                     ? run
-                    : new RunReader(
-                        store, file, cache, fetches::incrementAndGet, indexedAfterMillis))
+                    : new RunReader(store, file, cache, fetches::incrementAndGet, indexedAfter))
         .toList();
+  }
+
+  /** The shards to which no other worker has added since their segments were indexed. */
+  private BitSet stillIndexed(Manifest manifest) {
+    BitSet shards = new BitSet();
+    indexedAt.forEach(
+        (shard, stamp) -> shards.set(shard, stamp == manifest.buyers().stampOfOthers(shard, manifests.buyer())));
+    return shards;
+  }
+
+  /** Notes that the index has all that the manifest's segments hold in these shards. */
+  synchronized void noteIndexed(Manifest manifest, BitSet shards) {
+    if (manifest.isWritten() || manifest.files().isEmpty()) {
+      shards.stream().forEach(shard -> indexedAt.put(shard, manifest.buyers().stampOfOthers(shard, manifests.buyer())));
+    }
+  }
+
+  /** Those of the shards that were indexed, and to which another worker has added since. */
+  synchronized BitSet lapsed(BitSet shards) {
+    BitSet lapsed = SegmentLoader.missing(shards, stillIndexed(view.manifest()));
+    shards.stream().filter(shard -> !indexedAt.containsKey(shard)).forEach(lapsed::clear);
+    return lapsed;
+  }
+
+  /** An index that has replaced another has none of its answers. */
+  synchronized void useIndex(int generation) {
+    if (generation != indexGeneration) {
+      indexGeneration = generation;
+      indexedAt.clear();
+      search(Segment.allShards());
+      changes = changes + 1;
+    }
   }
 
   private synchronized void install(Manifest manifest, List<RunReader> readers) {
@@ -174,29 +221,33 @@ final class Runs implements AutoCloseable {
     changes = changes + 1;
   }
 
-  /** From now on, no look-up passes over a run because the index should have its answers. */
-  synchronized void searchAll() {
+  /** From now on, no look-up in these shards passes over one of today's runs. */
+  synchronized void search(BitSet shards) {
     for (RunReader run : view.runs()) {
-      if (run.indexedAfterMillis != Long.MAX_VALUE) {
-        run.indexedAfterMillis = Long.MAX_VALUE;
+      if (run.search(shards)) {
         changes = changes + 1;
       }
     }
   }
 
-  /** Blocks. What it cannot read now is read when a look-up needs it. */
+  /** Fetches what a miss needs. Blocks. What it cannot read now is read when a look-up needs it. */
   void warm(BitSet shards) {
-    warm(view.runs(), shards);
+    warm(view.runs(), run -> run.unindexed(shards));
   }
 
-  private static void warm(List<RunReader> runs, BitSet shards) {
+  /** The same, for an index that is about to forget its merged segments. */
+  void warmAll(BitSet shards) {
+    warm(view.runs(), _ -> shards);
+  }
+
+  private static void warm(List<RunReader> runs, Function<RunReader, BitSet> shards) {
     var slots = new Semaphore(RunReader.WARMING_READS);
     Concurrently.forEach(
         runs,
         RunReader.WARMING_READS,
         run -> {
           try {
-            run.warm(shards, slots);
+            run.warm(shards.apply(run), slots);
           } catch (SqlException e) {
             LOG.debug("could not read an index of answers ahead", e);
           }

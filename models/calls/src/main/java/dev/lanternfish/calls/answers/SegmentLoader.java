@@ -103,6 +103,10 @@ final class SegmentLoader implements NamespaceGate.Loader {
   void follow(BitSet owned) {
     Runs files = runs.of(namespace);
     files.follow(owned);
+    BitSet lapsed = files.lapsed(owned);
+    if (!lapsed.isEmpty()) {
+      var _ = loadInTurn(lapsed, () -> {});
+    }
     Set<Segment.Name> taken = index.taken(namespace);
     Set<Long> moved = movedSeries(taken, files.manifest());
     long longAgo = System.currentTimeMillis() - REMEMBERED.toMillis();
@@ -111,10 +115,8 @@ final class SegmentLoader implements NamespaceGate.Loader {
             || taken.stream()
                 .anyMatch(
                     name -> moved.contains(name.series()) && name.createdAtMillis() < longAgo))) {
-      files.warm(owned);
-      synchronized (files.loading) {
-        var _ = refresh();
-      }
+      files.warmAll(owned);
+      forgetMoved();
     }
   }
 
@@ -151,7 +153,10 @@ final class SegmentLoader implements NamespaceGate.Loader {
   private boolean loadListed(BitSet shards, Runnable ifSomeAreUnreadable) {
     int generation = index.generation();
     try {
-      List<AnswerFile> listed = refresh();
+      Runs files = runs.of(namespace);
+      files.useIndex(generation);
+      Manifest manifest = files.refresh();
+      List<AnswerFile> listed = manifest.segments();
       List<AnswerFile> unread = listed.stream().filter(each -> isUnread(each, shards)).toList();
       segmentsLeft.set(unread.size());
       damaged.clear();
@@ -163,6 +168,9 @@ final class SegmentLoader implements NamespaceGate.Loader {
           .forEach(read -> add(read, shards, generation));
       boolean lacksReplacements = !absent.isEmpty() && passOverMissing();
       if (segmentsLeft.get() == 0) {
+        if (absent.isEmpty()) {
+          files.noteIndexed(manifest, shards);
+        }
         return true;
       }
       if (lacksReplacements
@@ -268,18 +276,19 @@ final class SegmentLoader implements NamespaceGate.Loader {
   }
 
   /**
-   * The segments of the newest manifest. Once its runs are in use, the index forgets the series
-   * that have moved into them. A missing segment is still named, and so is not taken for one of
-   * those.
+   * Has the index forget the series that have moved into runs, once look-ups search those. A missing
+   * segment is still named, and so is not taken for one of them.
    */
-  private List<AnswerFile> refresh() {
-    Set<Segment.Name> taken = index.taken(namespace);
-    Manifest manifest = runs.of(namespace).refresh();
-    Set<Long> moved = movedSeries(taken, manifest);
-    if (!moved.isEmpty()) {
-      local.forgetSeries(namespace, moved);
+  void forgetMoved() {
+    Runs files = runs.of(namespace);
+    synchronized (files.loading) {
+      Set<Segment.Name> taken = index.taken(namespace);
+      Set<Long> moved = movedSeries(taken, files.refresh());
+      if (!moved.isEmpty()) {
+        files.search(Segment.allShards());
+        local.forgetSeries(namespace, moved);
+      }
     }
-    return manifest.segments();
   }
 
   /** None while they are the fewer, since forgetting rewrites the whole table. */

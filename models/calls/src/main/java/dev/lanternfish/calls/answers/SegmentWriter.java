@@ -211,7 +211,12 @@ final class SegmentWriter {
       Map<String, Long> added = new HashMap<>();
       group.forEach(each -> added.putAll(each.change().added()));
       long since = group.stream().mapToLong(each -> each.change().since()).min().orElseThrow();
-      Receipt receipt = manifests.enter(namespace, new Change(added, List.of(), since), urgent);
+      List<Buyers.Purchase> purchases =
+          added.keySet().stream()
+              .map(key -> Segment.Name.parse(key).orElseThrow().possibleShards())
+              .map(shards -> Buyers.Purchase.of(manifests.buyer(), shards))
+              .toList();
+      Receipt receipt = manifests.enter(namespace, new Change(added, List.of(), since, purchases), urgent);
       removals.put(namespace, receipt.removals());
       if (!receipt.accepted()) {
         group.forEach(this::uploadAgain);

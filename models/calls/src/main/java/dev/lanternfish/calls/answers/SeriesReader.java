@@ -52,6 +52,12 @@ final class SeriesReader {
     return cache.of(namespace);
   }
 
+  private static BitSet shardsOf(Set<CallKey> keys) {
+    BitSet shards = new BitSet();
+    keys.forEach(key -> shards.set(key.shard()));
+    return shards;
+  }
+
   private boolean areNewest(Set<CallKey> keys, Map<CallKey, Stored> found) {
     return keys.stream()
         .allMatch(
@@ -63,14 +69,13 @@ final class SeriesReader {
   private Map<CallKey, Stored> readWithRuns(List<AnswerFile> segments, Set<CallKey> keys) {
     Map<CallKey, Stored> found = readSegments(segments, keys);
     if (found.size() < keys.size()) {
-      runs().searchAll();
+      runs().search(shardsOf(keys));
     }
     return runs().read(keys, found);
   }
 
   private Map<CallKey, Stored> readSegments(List<AnswerFile> segments, Set<CallKey> keys) {
-    BitSet shards = new BitSet();
-    keys.forEach(key -> shards.set(key.shard()));
+    BitSet shards = shardsOf(keys);
     Map<CallKey, Stored> found = new HashMap<>();
     for (AnswerFile segment : segments) {
       if (segment.name().mayHoldAny(shards) && !areNewest(keys, found)) {

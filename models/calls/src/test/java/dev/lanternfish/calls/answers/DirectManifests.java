@@ -9,7 +9,11 @@ import java.util.List;
 import java.util.Optional;
 
 /** The manifests of a store that has no workers. Each request goes to the store at once. */
-record DirectManifests(ObjectStore store) implements Manifests {
+record DirectManifests(ObjectStore store, long buyer) implements Manifests {
+  DirectManifests(ObjectStore store) {
+    this(store, 1);
+  }
+
   @Override
   public Manifest read(long namespace) {
     return new ManifestVersions(store, namespace).read();

@@ -192,13 +192,14 @@ class SegmentTest {
     Runs files = runs.of(NAMESPACE);
     List<Entry> before = upload(samples.entries(50, 9));
     manifests.merge(AnswerFile.list(store, ""), NOW, AnswerLifetime.AS_WRITTEN);
-    files.refresh();
+    loader.load(Segment.allShards()).join();
     files.warm(Segment.allShards());
     Entry bought = upload(samples.entries(50, 9)).getFirst();
     manifests.merge(AnswerFile.list(store, CacheNamespace.ROOT), NOW, AnswerLifetime.AS_WRITTEN);
     store.reads.set(0);
 
     loader.follow(Segment.allShards());
+    loader.load(Segment.allShards()).join();
 
     assertThat(files.all()).hasSize(2);
     assertThat(files.find(bought.key(), Long.MIN_VALUE)).isNull();
