@@ -1,13 +1,11 @@
 package dev.lanternfish.calls.answers;
 
 import com.google.common.primitives.ImmutableLongArray;
-
 import com.google.common.primitives.Longs;
 import dev.lanternfish.cluster.ShardAssignment;
 import java.io.DataInput;
 import java.io.DataOutput;
 import java.io.IOException;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 

@@ -1,14 +1,13 @@
 package dev.lanternfish.calls.answers;
 
-import java.util.ArrayList;
-import com.google.common.collect.Lists;
-
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.ImmutableSet;
 import com.google.common.collect.Iterables;
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
 import dev.lanternfish.calls.answers.Buyers.Purchase;
 import dev.lanternfish.cluster.ShardAssignment;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -46,7 +45,8 @@ record Manifest(
    * @param since {@link #removals} of a version from before the added files were created
    * @param purchases who bought the added answers, if that is known. A merge has none
    */
-  record Change(Map<String, Long> added, List<String> removed, long since, List<Purchase> purchases) {
+  record Change(
+      Map<String, Long> added, List<String> removed, long since, List<Purchase> purchases) {
     Change(Map<String, Long> added, List<String> removed, long since) {
       this(added, removed, since, List.of());
     }
@@ -61,7 +61,8 @@ record Manifest(
         return List.of();
       }
       return purchases.isEmpty()
-          ? Lists.transform(newFiles, file -> Purchase.of(Buyers.UNKNOWN, file.name().possibleShards()))
+          ? Lists.transform(
+              newFiles, file -> Purchase.of(Buyers.UNKNOWN, file.name().possibleShards()))
           : purchases;
     }
 
@@ -83,7 +84,8 @@ record Manifest(
         ImmutableMap.of(),
         ImmutableSet.copyOf(removed),
         ImmutableSet.copyOf(removed),
-        (nowMillis << 16) + (1L << 32), Buyers.NONE);
+        (nowMillis << 16) + (1L << 32),
+        Buyers.NONE);
   }
 
   static long hash(String key) {
@@ -172,7 +174,9 @@ record Manifest(
         version,
         files,
         ImmutableSet.copyOf(Iterables.skip(removed, (int) forgotten)),
-        left, removals, buyers);
+        left,
+        removals,
+        buyers);
   }
 
   Manifest asVersion(long number) {

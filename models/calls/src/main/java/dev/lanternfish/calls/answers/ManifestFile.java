@@ -118,7 +118,12 @@ record ManifestFile(
         }
       }
       return new Manifest(
-          version, files.buildOrThrow(), removed.build(), undeleted.build(), removals, Buyers.read(in));
+          version,
+          files.buildOrThrow(),
+          removed.build(),
+          undeleted.build(),
+          removals,
+          Buyers.read(in));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

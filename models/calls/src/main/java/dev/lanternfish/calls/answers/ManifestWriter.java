@@ -62,7 +62,10 @@ final class ManifestWriter {
 
   /** A change, or else answers to upload. */
   private record Waiting(
-      @Nullable Change change, long buyer, List<Entry> answers, CompletableFuture<Receipt> receipt) {}
+      @Nullable Change change,
+      long buyer,
+      List<Entry> answers,
+      CompletableFuture<Receipt> receipt) {}
 
   private record Removed(List<String> keys, long version, long atNanos) {}
 
@@ -100,7 +103,8 @@ final class ManifestWriter {
    * @param urgent whether rows wait for it
    */
   CompletableFuture<Receipt> enter(Change change, boolean urgent) {
-    return enqueue(new Waiting(change, Buyers.UNKNOWN, List.of(), new CompletableFuture<>()), urgent);
+    return enqueue(
+        new Waiting(change, Buyers.UNKNOWN, List.of(), new CompletableFuture<>()), urgent);
   }
 
   /** Uploads the answers with those of other workers, and enters their segments. */
@@ -171,7 +175,12 @@ final class ManifestWriter {
     var pool = new Pool(namespace, Lists.transform(group, Waiting::answers));
     Change pooled = Change.of(List.of(), List.of(), since);
     try {
-      pooled = Change.of(pool.upload(store), List.of(), since).boughtBy(group.stream().map(each -> Buyers.Purchase.of(each.buyer(), Entry.shardsOf(each.answers()))).toList());
+      pooled =
+          Change.of(pool.upload(store), List.of(), since)
+              .boughtBy(
+                  group.stream()
+                      .map(each -> Buyers.Purchase.of(each.buyer(), Entry.shardsOf(each.answers())))
+                      .toList());
     } catch (RuntimeException e) {
       // The other changes need not fail with them.
       group.stream()

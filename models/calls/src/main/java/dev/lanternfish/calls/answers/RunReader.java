@@ -237,7 +237,9 @@ final class RunReader implements AutoCloseable {
   /** Those of the shards in which a miss must search it. */
   BitSet unindexed(BitSet shards) {
     BitSet unindexed = new BitSet();
-    shards.stream().filter(shard -> indexedAfterMillis.get(shard) > Long.MIN_VALUE).forEach(unindexed::set);
+    shards.stream()
+        .filter(shard -> indexedAfterMillis.get(shard) > Long.MIN_VALUE)
+        .forEach(unindexed::set);
     return unindexed;
   }
 

@@ -1,13 +1,9 @@
 package dev.lanternfish.calls.answers;
 
-import java.util.function.Function;
-import java.util.Arrays;
-
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
-import com.google.common.collect.Sets;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.ShardAssignment;
@@ -15,6 +11,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -24,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -33,8 +31,9 @@ import org.slf4j.LoggerFactory;
  * One namespace's files, as the manifest last named them to this node, and the readers of its runs.
  * A missing run fails the look-ups that need it. Any thread may use it.
  *
- * <p>An owner has indexed the segments of its shards. While no other worker adds to those, a run that
- * is merged from segments tells it nothing. So that stays unopened until the index forgets them.
+ * <p>An owner has indexed the segments of its shards. While no other worker adds to those, a run
+ * that is merged from segments tells it nothing. So that stays unopened until the index forgets
+ * them.
  */
 final class Runs implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Runs.class);
@@ -184,14 +183,18 @@ final class Runs implements AutoCloseable {
   private BitSet stillIndexed(Manifest manifest) {
     BitSet shards = new BitSet();
     indexedAt.forEach(
-        (shard, stamp) -> shards.set(shard, stamp == manifest.buyers().stampOfOthers(shard, manifests.buyer())));
+        (shard, stamp) ->
+            shards.set(shard, stamp == manifest.buyers().stampOfOthers(shard, manifests.buyer())));
     return shards;
   }
 
   /** Notes that the index has all that the manifest's segments hold in these shards. */
   synchronized void noteIndexed(Manifest manifest, BitSet shards) {
     if (manifest.isWritten() || manifest.files().isEmpty()) {
-      shards.stream().forEach(shard -> indexedAt.put(shard, manifest.buyers().stampOfOthers(shard, manifests.buyer())));
+      shards.stream()
+          .forEach(
+              shard ->
+                  indexedAt.put(shard, manifest.buyers().stampOfOthers(shard, manifests.buyer())));
     }
   }
 

@@ -276,8 +276,8 @@ final class SegmentLoader implements NamespaceGate.Loader {
   }
 
   /**
-   * Has the index forget the series that have moved into runs, once look-ups search those. A missing
-   * segment is still named, and so is not taken for one of them.
+   * Has the index forget the series that have moved into runs, once look-ups search those. A
+   * missing segment is still named, and so is not taken for one of them.
    */
   void forgetMoved() {
     Runs files = runs.of(namespace);

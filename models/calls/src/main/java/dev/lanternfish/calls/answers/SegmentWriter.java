@@ -216,7 +216,8 @@ final class SegmentWriter {
               .map(key -> Segment.Name.parse(key).orElseThrow().possibleShards())
               .map(shards -> Buyers.Purchase.of(manifests.buyer(), shards))
               .toList();
-      Receipt receipt = manifests.enter(namespace, new Change(added, List.of(), since, purchases), urgent);
+      Receipt receipt =
+          manifests.enter(namespace, new Change(added, List.of(), since, purchases), urgent);
       removals.put(namespace, receipt.removals());
       if (!receipt.accepted()) {
         group.forEach(this::uploadAgain);

@@ -1,14 +1,13 @@
 package dev.lanternfish.calls.answers;
 
-import java.util.BitSet;
-import java.util.ArrayList;
-import dev.lanternfish.cluster.ShardAssignment;
-
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.ObjectStore;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
@@ -67,7 +66,9 @@ public final class SyntheticAnswers {
     List<AnswerFile> runs = new ArrayList<>();
     for (long left = count; left > 0; left -= inFirstRun) {
       runs.add(plannedRun(Segment.allShards(), Math.min(left, inFirstRun) * answerBytes, stored));
-      for (List<AnswerFile> due = policy.choose(runs, 0); !due.isEmpty(); due = policy.choose(runs, 0)) {
+      for (List<AnswerFile> due = policy.choose(runs, 0);
+          !due.isEmpty();
+          due = policy.choose(runs, 0)) {
         runs.removeAll(due);
         List<BitSet> ranges = CompactionPolicy.outputs(due);
         long bytes = Math.ceilDiv(due.stream().mapToLong(AnswerFile::size).sum(), ranges.size());
@@ -80,7 +81,9 @@ public final class SyntheticAnswers {
   private AnswerFile plannedRun(BitSet shards, long bytes, Stored stored) {
     BitSet bits = (BitSet) shards.clone();
     bits.set(ShardAssignment.SHARDS);
-    var name = new Segment.Name(stored.storedAtMillis(), stored.expiresAtMillis(), Segment.newSeries(), bits);
+    var name =
+        new Segment.Name(
+            stored.storedAtMillis(), stored.expiresAtMillis(), Segment.newSeries(), bits);
     return new AnswerFile(CacheNamespace.runPrefix(namespace) + name, name, bytes);
   }
 
@@ -95,7 +98,8 @@ public final class SyntheticAnswers {
       for (int shard : shards.stream().toArray()) {
         for (long i = 0; i < inShard; i++) {
           long inOrder = (i * stretch + random.nextLong(stretch)) << 1;
-          writer.add(Entry.of(new CallKey(shard, inOrder, random.nextLong(), random.nextLong()), stored));
+          writer.add(
+              Entry.of(new CallKey(shard, inOrder, random.nextLong(), random.nextLong()), stored));
         }
       }
       var _ = writer.finish();

@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import java.util.stream.Stream;
-
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -29,6 +27,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -243,7 +242,9 @@ class ManifestSimulationTest {
         Object result = fault <= 1 ? null : method.invoke(store, arguments);
         maybeStall();
         if (result instanceof List<?> listed && !listed.isEmpty()) {
-          result = withSecondPage((String) arguments[0], listed.subList(0, random.nextInt(listed.size())));
+          result =
+              withSecondPage(
+                  (String) arguments[0], listed.subList(0, random.nextInt(listed.size())));
         }
         if (fault <= 2) {
           throw StoreException.unclear("the store is silent", null);
@@ -255,7 +256,9 @@ class ManifestSimulationTest {
       private List<ObjectStore.Listed> withSecondPage(String prefix, List<?> firstPage) {
         List<ObjectStore.Listed> first = Lists.transform(firstPage, ObjectStore.Listed.class::cast);
         String last = first.isEmpty() ? "" : first.getLast().key();
-        return Stream.concat(first.stream(), store.list(prefix).stream().filter(file -> file.key().compareTo(last) > 0))
+        return Stream.concat(
+                first.stream(),
+                store.list(prefix).stream().filter(file -> file.key().compareTo(last) > 0))
             .toList();
       }
 

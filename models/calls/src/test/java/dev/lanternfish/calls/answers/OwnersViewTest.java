@@ -1,27 +1,29 @@
 package dev.lanternfish.calls.answers;
 
-import org.junit.jupiter.api.Test;
-import java.util.Map;
-import java.util.List;
-import dev.lanternfish.core.model.AnswerLifetime;
-import java.util.HashMap;
-import java.util.Random;
-import org.junit.jupiter.api.io.TempDir;
-import java.nio.file.Path;
-import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.calls.wire.CallKey;
-import java.io.IOException;
-import dev.lanternfish.store.InMemoryStore;
-import java.util.BitSet;
-import com.google.common.collect.Maps;
-import java.util.Set;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.model.AnswerLifetime;
+import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.ObjectStore;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 /**
- * Three workers buy and replace answers in shards that overlap, while merges go on, and each follows,
- * loads and forgets at its own pace. None may pass over a run that has an answer which it lacks.
+ * Three workers buy and replace answers in shards that overlap, while merges go on, and each
+ * follows, loads and forgets at its own pace. None may pass over a run that has an answer which it
+ * lacks.
  */
 class OwnersViewTest {
   private static final long NAMESPACE = 7;
@@ -31,7 +33,7 @@ class OwnersViewTest {
 
   @Test
   void aWorkerFindsTheNewestAnswerThatItsLastLoadOrItsOwnUploadHasSeen() throws IOException {
-    for (int seed = 0; seed < Integer.getInteger("seeds", 10); seed++) {
+    for (int seed = 0; seed < Integer.getInteger("seeds", 20); seed++) {
       var store = new InMemoryStore();
       Path folder = root.resolve("seed" + seed);
       try (var a = new Owner(store, folder, 1);
@@ -51,17 +53,20 @@ class OwnersViewTest {
       Owner owner = owners.get(number);
       BitSet shards = new BitSet();
       // Mostly its own two.
-      shards.set(random.nextInt(8) == 0 ? random.nextInt(SHARDS) : 2 * number + random.nextInt(2));
+      shards.set(random.nextInt(4) == 0 ? random.nextInt(SHARDS) : 2 * number + random.nextInt(2));
       switch (random.nextInt(10)) {
         case 0, 1, 2 -> {
           int shard = shards.nextSetBit(0);
           var key = new CallKey(shard, (8L * shard + random.nextInt(8) + 1) << 40, 0, 0);
-          owner.buy(Entry.of(key, new Stored(time, NOW + DAY, 1, new byte[1], newest.containsKey(key))));
+          owner.buy(
+              Entry.of(key, new Stored(time, NOW + DAY, 1, new byte[1], newest.containsKey(key))));
           newest.put(key, time);
         }
         case 3, 4 -> {
           List<AnswerFile> inputs =
-              manifests.read(NAMESPACE).files().values().stream().filter(_ -> random.nextInt(3) > 0).toList();
+              manifests.read(NAMESPACE).files().values().stream()
+                  .filter(_ -> random.nextInt(3) > 0)
+                  .toList();
           if (!inputs.isEmpty()) {
             manifests.merge(inputs, time, AnswerLifetime.AS_WRITTEN);
           }
@@ -73,8 +78,12 @@ class OwnersViewTest {
           owner.expected.putAll(Maps.filterKeys(newest, key -> shards.get(key.shard())));
         }
       }
+      // A look-up brings answers to the disk, so the next would seldom need the store.
+      owner.local.values.evictIf(_ -> true);
       for (var each : owner.expected.entrySet()) {
-        assertThat(owner.find(each.getKey())).as("seed %d", seed).isGreaterThanOrEqualTo(each.getValue());
+        assertThat(owner.find(each.getKey()))
+            .as("seed %d", seed)
+            .isGreaterThanOrEqualTo(each.getValue());
       }
     }
   }
@@ -108,7 +117,8 @@ class OwnersViewTest {
       Set<CallKey> keys = Set.of(key);
       Map<CallKey, Stored> found =
           switch (local.get(NAMESPACE, List.of(key)).getFirst()) {
-            case LocalAnswers.Found.Here(Stored own) -> runs.of(NAMESPACE).read(keys, Map.of(key, own));
+            case LocalAnswers.Found.Here(Stored own) ->
+                runs.of(NAMESPACE).read(keys, Map.of(key, own));
             case LocalAnswers.Found.InStore(long in) -> series.read(in, keys);
             default -> runs.of(NAMESPACE).read(keys, Map.of());
           };

@@ -1,14 +1,13 @@
 package dev.lanternfish.calls.answers;
 
-import com.google.common.collect.Iterables;
-import com.google.common.collect.Iterators;
-
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Iterators;
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import dev.lanternfish.calls.answers.Manifest.Change;
@@ -136,7 +135,8 @@ class RunsTest {
 
     store.list("").forEach(file -> AnswerFiles.verify(store, file));
     AnswerFile run = Iterables.getOnlyElement(manifests.read(NAMESPACE).runs());
-    assertThat(Iterators.size(new SortedAnswers(store, run.listed(), 1 << 20).of(Segment.allShards())))
+    assertThat(
+            Iterators.size(new SortedAnswers(store, run.listed(), 1 << 20).of(Segment.allShards())))
         .isBetween(50_000, 52_000);
   }
 
