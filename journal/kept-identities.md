@@ -35,3 +35,22 @@ of a busy shared machine. It reads both versions, numbers and joins them, and so
 
 An independent tester (a model) measured more for 30,000 embeddings of 1,536 numbers (Z3383): 16.5 and 19.9 s, where 0.4.0 took 0.7 and 0.8 s.
 A row's digest formatted each float as text. Taking their bits made that [five times as fast](bugs/Z3383-full-refresh-is-slow.md).
+
+## Storing only the difference
+
+The third option above failed on traces. It works once a row counts as equal only with the same trace, so a full refresh now tries that first (`FullRefresh`).
+One aggregate over both versions groups the rows by a digest of their values. A group stays in the old files if both versions have as many rows in it, with the same hidden columns. Only the other groups' rows are removed and added, and only those are paired.
+
+CPU seconds of all nodes, for a million joined rows of 200 bytes on two workers, in the last of three rounds on a busy machine. The first refresh took 1.8 to 2.2.
+
+| rows that changed | pairing all rows | the difference, by printed values | the same, by stored bytes |
+|---|---|---|---|
+| none | 16.0 | 8.0 | 5.2 |
+| 1% | 15.7 | 11.2 | 9.4 |
+| half | 15.2 | 26.2, falling back on pairing | 16.3 |
+| all | 8.9 | 10.3 | 6.0 |
+
+We guessed that the aggregate would cost most. A profile gave it 9%, and the digest 45%, since that printed each number and copied a hasher for each row.
+
+**What stands in the way.** Where some rows differ, each version is read and hashed again to find them, and the old files are written again unless they are large and lose few rows. Carrying each row's place through the aggregate would spare that second pass.
+A view that is refreshed by files, one whose query was just replaced, and an ordered one with any changed row still pair all their rows.

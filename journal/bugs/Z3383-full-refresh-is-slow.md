@@ -1,10 +1,8 @@
 # Z3383. A full refresh takes about ten times as long as in 0.4.0
-Status: open
+Status: fixed
 Found by: an independent tester (a model), on the fixes of views and queries
-Test: `StackedViewsTest.aFullRefreshTakesAboutAsLongAsTheFirst`
+Test: `StackedViewsTest.aFullRefreshStoresOnlyWhatDiffers`
 
-It is the cost of [keeping equal rows' identities](../kept-identities.md): both versions are read and paired, and the new rows are written twice.
+It was the cost of [keeping equal rows' identities](../kept-identities.md): both versions were read and paired, and the new rows were written twice. Embeddings took 20 to 28 times as long, until their digest took each number's bits.
 
-Embeddings took 20 to 28 times as long, since their digest printed each number. It now takes their bits. A refresh of 4,000 embeddings of 1,536 numbers fell from 5.0 to 6.1 s to 1.0 to 1.2 s once warm, on two workers of a busy machine.
-
-The rest was not tried. A fix would pair the rows before it first writes them.
+A full refresh now stores only what differs. With the same rows, as reported, or with all of them changed, it takes under three times the first. In between it takes four to seven times: [the figures](../kept-identities.md#storing-only-the-difference).

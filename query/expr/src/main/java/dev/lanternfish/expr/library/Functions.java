@@ -55,6 +55,8 @@ public final class Functions {
           "session_value",
           "share_interval",
           "sort_ties",
+          "stored_digest",
+          "stored_hash",
           "text_digest_at",
           "text_digests",
           "text_hash",

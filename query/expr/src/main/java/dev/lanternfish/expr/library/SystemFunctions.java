@@ -1,26 +1,18 @@
 package dev.lanternfish.expr.library;
 
-import com.google.common.hash.Hasher;
 import com.google.common.hash.Hashing;
 import com.google.common.math.LongMath;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.format.TextFormat;
 import dev.lanternfish.expr.function.Kernel;
 import dev.lanternfish.expr.function.Library;
-import dev.lanternfish.expr.function.Row;
 import dev.lanternfish.expr.value.Errors;
 import dev.lanternfish.expr.value.TimeWords;
 import dev.lanternfish.expr.vector.Vector;
-import io.airlift.slice.Slice;
-import io.airlift.slice.Slices;
-import io.airlift.slice.XxHash64;
 import java.math.RoundingMode;
 import java.net.URLEncoder;
-import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
-import java.time.ZoneOffset;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -28,8 +20,6 @@ import java.util.UUID;
 
 /** Functions about the statement itself, and those that only the binder calls. */
 final class SystemFunctions {
-  private static final int DIGEST_BYTES = 16;
-
   private SystemFunctions() {}
 
   static void declare(Library library) {
@@ -52,12 +42,7 @@ final class SystemFunctions {
     library.add(
         "sample_path(text) text", row -> URLEncoder.encode(row.text(0), StandardCharsets.UTF_8));
     library.addKernel("sample_draw(bigint, bigint) float8", SystemFunctions::draws);
-    library.add("text_hash(text) bigint", row -> XxHash64.hash(row.utf8(0)));
-    library.add("row_digest(any?...) bytea", SystemFunctions::digest).seesNulls();
-    library.add("text_digests(bigint, text?...) bytea", SystemFunctions::textDigests).seesNulls();
-    library.add(
-        "text_digest_at(bytea, bigint) bytea",
-        row -> Slices.wrappedBuffer(row.bytes(0), row.integer(1) * DIGEST_BYTES, DIGEST_BYTES));
+    Digests.declare(library);
     library.add("gen_random_uuid() uuid", _ -> UUID.randomUUID().toString()).volatileResult();
 
     library.add("pg_size_pretty(bigint) text", row -> prettySize(row.whole(0)));
@@ -98,47 +83,6 @@ final class SystemFunctions {
               throw new SqlException(state, row.text(1));
             })
         .volatileResult();
-  }
-
-  /** Equal only for values that are shown alike, which 1.0 and 1.00 are not. */
-  private static Slice digest(Row row) {
-    Hasher hash = Hashing.sha256().newHasher();
-    for (int i = 0; i < row.count(); i++) {
-      if (row.nullable(i) == null) {
-        hash.putInt(-1);
-      } else if (row.type(i).equals(SqlType.arrayOf(SqlType.REAL))) {
-        // An embedding is far too slow to print.
-        List<?> numbers = (List<?>) row.value(i);
-        ByteBuffer bits = ByteBuffer.allocate(numbers.size() * Float.BYTES);
-        numbers.forEach(
-            number ->
-                bits.putInt(
-                    number instanceof Double real ? Float.floatToIntBits(real.floatValue()) : -1));
-        hash.putInt(numbers.size()).putBytes(bits.array());
-      } else {
-        byte[] text =
-            TextFormat.format(row.type(i), row.value(i), ZoneOffset.UTC)
-                .getBytes(StandardCharsets.UTF_8);
-        hash.putInt(text.length).putBytes(text);
-      }
-    }
-    return Slices.wrappedBuffer(hash.hash().asBytes());
-  }
-
-  /** Half a SHA-256 for each text. The salt keeps a reader of them from confirming a guess. */
-  private static Slice textDigests(Row row) {
-    byte[] digests = new byte[(row.count() - 1) * DIGEST_BYTES];
-    for (int i = 1; i < row.count(); i++) {
-      if (row.nullable(i) != null) {
-        Hashing.sha256()
-            .newHasher()
-            .putLong(row.whole(0))
-            .putBytes(row.utf8(i).toByteBuffer())
-            .hash()
-            .writeBytesTo(digests, (i - 1) * DIGEST_BYTES, DIGEST_BYTES);
-      }
-    }
-    return Slices.wrappedBuffer(digests);
   }
 
   private static Vector draws(Kernel.Batch batch) {

@@ -45,6 +45,8 @@ public final class Terms {
           "enum_key",
           "enum_of_key",
           "row_digest",
+          "stored_digest",
+          "stored_hash",
           "text_digests",
           "text_hash",
           "trim_scale",

@@ -25,8 +25,7 @@ public final class UnchangedRows {
   private record Numbered(Rel rows, Term digest, Term number) {
     static Numbered of(ViewRows stored, Rel rows, List<Integer> compared) {
       List<Term> values = compared.stream().map(stored::column).toList();
-      Assignment digest =
-          Assignment.of("digest", new Term.Call("row_digest", values, SqlType.BYTEA));
+      Assignment digest = Assignment.of("digest", ViewRows.digestOf(values));
       var number = new Variable("number", SqlType.BIGINT);
       Rel numbered =
           new Rel.Window(

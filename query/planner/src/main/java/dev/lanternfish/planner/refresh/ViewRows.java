@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.refresh;
 
+import dev.lanternfish.core.type.Kind;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
@@ -8,6 +10,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.RowOrigins;
 import dev.lanternfish.sql.bind.RowPlaces;
 import java.util.List;
 import java.util.Set;
@@ -44,7 +47,7 @@ public final class ViewRows {
   }
 
   /** Reads a table of two columns: a file and a position. */
-  static RowPlaces placesIn(ScanSource table) {
+  public static RowPlaces placesIn(ScanSource table) {
     Rel.Scan scan = scan(table, List.of());
     return new RowPlaces(scan, scan.variables().getFirst(), scan.variables().getLast());
   }
@@ -68,6 +71,18 @@ public final class ViewRows {
   /** The view's own columns. */
   List<Term> shown() {
     return List.copyOf(scan.variables().subList(0, scan.source().columns().size()));
+  }
+
+  /** Equal only for rows with the same values in these columns. */
+  static Term digestOf(List<Term> columns) {
+    return new Term.Call(
+        "stored_digest",
+        columns.stream()
+            .map(
+                each ->
+                    each.type().kind() == Kind.ARRAY ? RowOrigins.digestOf(List.of(each)) : each)
+            .toList(),
+        SqlType.BYTEA);
   }
 
   List<Term> identity() {

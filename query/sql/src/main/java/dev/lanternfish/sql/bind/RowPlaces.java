@@ -65,6 +65,15 @@ public record RowPlaces(Rel rows, Term file, Term position) {
    * lets scans skip files.
    */
   public Rel without(RowPlaces others) {
+    return join(JoinKind.ANTI, others);
+  }
+
+  /** The other rows, likewise. */
+  public Rel among(RowPlaces others) {
+    return join(JoinKind.SEMI, others);
+  }
+
+  private Rel join(JoinKind kind, RowPlaces others) {
     Assignment otherFile = Assignment.of("file", others.file);
     Assignment word = Assignment.of("word", others.word());
     Variable bits = new Variable("bits", SqlType.BIGINT);
@@ -81,7 +90,7 @@ public record RowPlaces(Rel rows, Term file, Term position) {
                 Terms.compare("=", file, otherFile.variable()),
                 Terms.compare("=", word(), word.variable()),
                 Terms.compare("<>", compute(bits, "&", bit()), Terms.bigint(0))));
-    return new Rel.Join(JoinKind.ANTI, rows, words, isAmongThem);
+    return new Rel.Join(kind, rows, words, isAmongThem);
   }
 
   private Term word() {

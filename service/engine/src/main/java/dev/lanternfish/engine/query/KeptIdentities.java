@@ -52,11 +52,9 @@ final class KeptIdentities {
     try (var scratch = new ScratchTables(scope, view)) {
       ScanSource fresh = scratch.withOnly(view, added);
       Query pairs = UnchangedRows.pairs(view.source(), removed, fresh, compared);
-      Table table = scratch.createFor("unchanged rows", pairs.outputs());
-      List<WrittenFile> files = new Queries(scope).writeAside(pairs, table.writeTarget());
-      return files.isEmpty()
-          ? Optional.empty()
-          : Optional.of(new KeptIdentities(scope, view, fresh, scratch.withOnly(table, files)));
+      return scratch
+          .storeForThisRun(scope, "unchanged rows", pairs)
+          .map(stored -> new KeptIdentities(scope, view, fresh, stored));
     }
   }
 

@@ -22,6 +22,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.RecallSite;
+import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.keys.EarlierKeys;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.CarryOver;
@@ -335,7 +336,12 @@ public final class Refresh implements Submitter, CarryOver {
             plan -> lineageOf(plan).filter(madeLineage::equals).map(_ -> made));
       }
       inPieces = true;
-      keepOnly(keepingIdentities(queries.write(query, table.writeTarget(hiddenColumns()))));
+      List<WrittenFile> written = queries.write(query, table.writeTarget(hiddenColumns()));
+      if (made.isEmpty()) {
+        new FullRefresh(scope, table, !Rels.order(query.rel()).isEmpty()).store(written);
+      } else {
+        keepOnly(keepingIdentities(written));
+      }
       return Optional.empty();
     } finally {
       scope.tracked().detach();
@@ -358,9 +364,6 @@ public final class Refresh implements Submitter, CarryOver {
                 .orElse(null);
     if (same == null) {
       return all;
-    }
-    if (made.isEmpty()) {
-      return same.rewrite(all);
     }
     made =
         made.stream()

@@ -18,7 +18,6 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.refresh.SourceChanges;
 import dev.lanternfish.planner.refresh.TracedView;
-import dev.lanternfish.planner.refresh.ViewRows;
 import dev.lanternfish.planner.refresh.ViewShapes;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.Piece;
@@ -233,12 +232,11 @@ final class RowRefresh {
         stateAfter(plan.plan(), pieces.apply(plan.plan()), census, computed, answers);
 
     if (stale.isPresent()) {
-      stale.get().replaceWith(written);
+      stale.get().replaceWith(written, true);
     } else if (delta.isPresent()) {
       scope.transaction().changeTables().append(table.name(), written);
     } else {
-      List<WrittenFile> all = KeptIdentities.apply(scope, table, ViewRows::all, written);
-      scope.transaction().changeTables().replace(table.name(), table.files(), all);
+      new FullRefresh(scope, table, false).store(written);
     }
     return next;
   }

@@ -102,6 +102,13 @@ public final class ScratchTables implements AutoCloseable {
     return files.isEmpty() ? Optional.empty() : Optional.of(current(table).source());
   }
 
+  /** As {@link #store}, for rows that no piece reads. */
+  Optional<ScanSource> storeForThisRun(StatementScope scope, String name, Query query) {
+    Table table = createFor(name, query.outputs());
+    List<WrittenFile> files = new Queries(scope).writeAside(query, table.writeTarget());
+    return files.isEmpty() ? Optional.empty() : Optional.of(withOnly(table, files));
+  }
+
   /**
    * Gives each run of a job the files that its first wrote.
    *

@@ -37,7 +37,10 @@ final class StaleRows {
     return rowsByFile.values().stream().mapToLong(Long::longValue).sum();
   }
 
-  void replaceWith(List<WrittenFile> fresh) {
+  /**
+   * @param mayBeEqual false if no fresh row has the values of a stale one
+   */
+  void replaceWith(List<WrittenFile> fresh, boolean mayBeEqual) {
     Set<String> marked = view.filesToMark(rowsByFile);
     Set<String> rewritten = Sets.difference(rowsByFile.keySet(), marked);
     Map<String, int[]> positions =
@@ -47,7 +50,7 @@ final class StaleRows {
                 queries.collectAside(places.inFiles(marked).positionsByFile()));
     List<WrittenFile> written =
         new ArrayList<>(
-            rowsByFile.isEmpty()
+            rowsByFile.isEmpty() || !mayBeEqual
                 ? fresh
                 : KeptIdentities.apply(
                     scope, view, stored -> stored.at(places, rowsByFile.keySet()), fresh));

@@ -18,7 +18,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.RecallSite;
 import dev.lanternfish.planner.explain.InputSample;
-import dev.lanternfish.planner.explain.UnstoredCalls;
+import dev.lanternfish.planner.refresh.UnstoredCalls;
 import io.trino.spi.Page;
 import java.util.Iterator;
 import java.util.List;

@@ -42,9 +42,12 @@ public final class RowIdentity {
 
   public static final Column TEXT_DIGESTS = new Column("_texts", SqlType.BYTEA);
 
+  public static final List<Column> AFTER_IDENTITY =
+      Stream.concat(TRACE_COLUMNS.stream(), Stream.of(TEXT_DIGESTS)).toList();
+
   /** All that a materialized view's rows may have. */
   public static final List<Column> WITH_TRACE =
-      Stream.of(COLUMNS, TRACE_COLUMNS, List.of(TEXT_DIGESTS)).flatMap(List::stream).toList();
+      Stream.concat(COLUMNS.stream(), AFTER_IDENTITY.stream()).toList();
 
   /** Iceberg reserves the highest 200 ids. */
   private static final int FIRST_FIELD_ID = Integer.MAX_VALUE - 1000;

@@ -7,7 +7,6 @@ import com.google.common.collect.Multiset;
 import com.google.common.collect.Multisets;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.util.ArrayList;
@@ -152,20 +151,43 @@ class StackedViewsTest {
     assertThat(sql.rows("TABLE lower")).isEqualTo(sql.rows(query));
   }
 
-  @Test
-  @KnownBug(value = "Z3383", failure = "to be less than:", intermittent = true)
-  void aFullRefreshTakesAboutAsLongAsTheFirst() throws Exception {
+  /** Each team has 30 notes, and the view has those of team 10 twice. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          SELECT                                              | 0
+          UPDATE teams SET title = 'renamed' WHERE team = 10  | 60
+          INSERT INTO teams VALUES (11, 'team 11')            | 60
+          DELETE FROM teams WHERE team = 12                   | 0
+          UPDATE notes SET seen = 1 WHERE team = 13           | 30
+          """)
+  void aFullRefreshStoresOnlyWhatDiffers(String change, int newRows) throws Exception {
     sql.run(
-        "INSERT INTO notes SELECT n, 1, repeat(md5(n::text), 6), 0 FROM generate_series(1, 300000) n");
-    sql.run(
-        "CREATE MATERIALIZED VIEW lower AS SELECT * FROM notes JOIN teams USING (team) WITH NO DATA");
-    long start = System.nanoTime();
+        """
+        INSERT INTO teams SELECT n, 'team ' || n FROM generate_series(10, 109) n UNION ALL SELECT 10, 'team 10';
+        INSERT INTO notes SELECT 1000 + n, 10 + n % 100, (SELECT string_agg(md5(n || ' ' || k), '') FROM generate_series(1, 60) k), 0 FROM generate_series(1, 3000) n""");
+    String query = "SELECT id, body, title FROM notes JOIN teams USING (team)";
+    sql.run("CREATE MATERIALIZED VIEW lower AS " + query);
+    String bytes = "SELECT bytes FROM system.relations WHERE name = 'lower'";
+    String files = bytes.replace("bytes", "files");
+    double[] before = {sql.number(bytes), sql.number(files)};
+    sql.run("INSERT INTO teams VALUES (999, 'new'); " + change);
     sql.run("REFRESH MATERIALIZED VIEW lower");
-    long first = System.nanoTime() - start;
-    sql.run("INSERT INTO teams VALUES (9, 'new')");
+    assertThat(sql.number(files) > before[1])
+        .as("has a new file beside the old")
+        .isEqualTo(newRows > 0);
+    assertThat(sql.number(bytes) - before[0]).isBetween(500.0 * newRows, 1500.0 * newRows + 5000);
 
-    start = System.nanoTime();
-    sql.run("REFRESH MATERIALIZED VIEW lower");
-    assertThat(System.nanoTime() - start).isLessThan(2 * first);
+    // The next refresh is by rows, and so needs each row's trace to be right.
+    for (String next : List.of("SELECT", "DELETE FROM notes WHERE id % 7 = 0")) {
+      sql.run(next + "; REFRESH MATERIALIZED VIEW lower");
+      assertThat(
+              sql.rows(
+                  "(TABLE lower EXCEPT ALL %s) UNION ALL (%<s EXCEPT ALL TABLE lower)"
+                      .formatted(query)))
+          .isEmpty();
+    }
   }
 }

@@ -1,4 +1,4 @@
-package dev.lanternfish.planner.explain;
+package dev.lanternfish.planner.refresh;
 
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.type.SqlType;
@@ -13,6 +13,7 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.RowOrigins;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
+import dev.lanternfish.planner.explain.SiteEstimate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
