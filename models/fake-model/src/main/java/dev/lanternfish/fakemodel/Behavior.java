@@ -292,6 +292,35 @@ public final class Behavior {
   boolean implicitCache;
 
   @Option(
+      names = "--cache-requests-per-minute",
+      description =
+          "The most requests with one start and prompt_cache_key that find it cached; 0 for all.")
+  int cacheRequestsPerMinute;
+
+  @Option(
+      names = "--long-prompt-tokens",
+      description = "A request with more input tokens costs five times as much; 0 for none.")
+  long longPromptTokens;
+
+  @Option(
+      names = "--thinks",
+      arity = "0..1",
+      description = "Anthropic's replies use 300 tokens on a thought, unless thinking is disabled.")
+  boolean thinks;
+
+  @Option(
+      names = "--batch-deployment",
+      description =
+          "As at Azure: the model that a batch's lines must name. Its endpoint then has no /v1, and its upload must expire.")
+  String batchDeployment = "";
+
+  @Option(
+      names = "--file-pending",
+      converter = DurationText.class,
+      description = "How long an upload is pending, and makes no batch.")
+  Duration filePending = Duration.ZERO;
+
+  @Option(
       names = "--batch-discount",
       description = "The share that the flex tier or a batch takes off the price.")
   double batchDiscount = 0.5;

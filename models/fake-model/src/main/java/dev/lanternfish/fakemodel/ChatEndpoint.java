@@ -26,6 +26,7 @@ final class ChatEndpoint {
             || (format.has("schema") && format.path("name").asText().matches("[\\w-]{1,64}")),
         "json_schema needs a name and a schema");
     String model = request.path("model").asText();
+    question.cacheKey = request.path("prompt_cache_key").asText();
     var conversation =
         new Conversation(question, behavior, model, format.path("schema"), Gateway.Api.OPENAI);
     for (JsonNode message : request.path("messages")) {

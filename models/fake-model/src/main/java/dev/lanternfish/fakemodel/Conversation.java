@@ -90,7 +90,12 @@ final class Conversation {
   void markForCache() {
     long tokens = Question.promptTokens(bytes, behavior);
     if (tokens >= behavior.minCachedTokens) {
-      Hasher hash = Hashing.murmur3_128().newHasher().putString(model + schema, UTF_8);
+      Hasher hash =
+          Hashing.murmur3_128()
+              .newHasher()
+              .putString(
+                  model + schema + (behavior.cacheRequestsPerMinute > 0 ? question.cacheKey : ""),
+                  UTF_8);
       texts.forEach(text -> hash.putString(text, UTF_8).putInt(text.length()));
       question.prefixes.add(new PromptCache.Prefix(hash.hash(), tokens));
     }

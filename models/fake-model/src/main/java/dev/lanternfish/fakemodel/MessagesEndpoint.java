@@ -36,6 +36,8 @@ final class MessagesEndpoint {
           "maxLength",
           "maxItems");
 
+  private static final int THOUGHT_TOKENS = 300;
+
   private MessagesEndpoint() {}
 
   static ObjectNode answer(JsonNode request, Question question, Behavior behavior)
@@ -56,7 +58,16 @@ final class MessagesEndpoint {
     if (request.hasNonNull("cache_control")) {
       conversation.markForCache();
     }
-    Conversation.Turn turn = conversation.answer(request.path("max_tokens").asLong());
+    long cap = request.path("max_tokens").asLong();
+    Conversation.Turn turn = conversation.answer(cap);
+    boolean thinks = behavior.thinks && !request.at("/thinking/type").asText().equals("disabled");
+    if (thinks) {
+      question.outputTokens = Math.min(cap, THOUGHT_TOKENS + question.outputTokens);
+      turn =
+          question.outputTokens == cap
+              ? new Conversation.Turn("", Conversation.Ending.CUT_OFF)
+              : turn;
+    }
 
     ObjectNode reply =
         JsonNodeFactory.instance
@@ -67,6 +78,9 @@ final class MessagesEndpoint {
             .put("model", model)
             .putNull("stop_sequence");
     ArrayNode content = reply.putArray("content");
+    if (thinks) {
+      content.addObject().put("type", "thinking").put("thinking", "Hm.");
+    }
     if (!turn.content().isEmpty()) {
       content.addObject().put("type", "text").put("text", turn.content());
     }

@@ -56,7 +56,7 @@ final class ModelRequest {
             case MESSAGES -> MessagesEndpoint.answer(request, question, rules);
             default -> ChatEndpoint.answer(request, question, rules);
           };
-      cache.count(question);
+      cache.count(question, rules);
       if (!rules.omitUsage) {
         ObjectNode usage = reply.putObject("usage");
         switch (path) {
@@ -66,6 +66,11 @@ final class ModelRequest {
         }
       }
       answer = Json.write(reply);
+      boolean namesDeployment = request.path("model").asText().equals(rules.batchDeployment);
+      if (!rules.batchDeployment.isEmpty() && namesDeployment != (question.tier == Tier.BATCH)) {
+        detail = "that deployment does not take this kind of request";
+        return Refusal.BAD_REQUEST;
+      }
       if (request.has(rules.rejectParameter)) {
         detail = "'" + rules.rejectParameter + "' is not supported with this model";
         return Refusal.UNSUPPORTED_PARAMETER;

@@ -40,6 +40,7 @@ final class OpenAiBatchEndpoint {
   /** What each batch was created with. One that the queue refused is only here. */
   private final Map<String, ObjectNode> creations = new ConcurrentHashMap<>();
 
+  private final Map<String, Instant> readyAt = new ConcurrentHashMap<>();
   private final Set<String> published = new HashSet<>();
 
   OpenAiBatchEndpoint(BatchQueue queue) {
@@ -49,10 +50,10 @@ final class OpenAiBatchEndpoint {
   Reply reply(BatchRequest request) throws IOException {
     String id = request.id();
     return switch (request.route()) {
-      case "POST files" -> Reply.json(upload(request));
+      case "POST files" -> Reply.json(withStatus(upload(request)));
       case "GET files" ->
           request.page(files.values().stream().map(File::description).toList(), "after");
-      case "GET files/{id}" -> Reply.json(found(files.get(id)).description());
+      case "GET files/{id}" -> Reply.json(withStatus(found(files.get(id)).description()));
       case "GET files/{id}/content" -> Reply.ok(Files.readAllBytes(found(files.get(id)).content()));
       case "DELETE files/{id}" -> {
         Files.delete(found(files.remove(id)).content());
@@ -90,16 +91,26 @@ final class OpenAiBatchEndpoint {
       if (form.getBodyHttpData("file") instanceof FileUpload file
           && form.getBodyHttpData("purpose") instanceof HttpData purpose
           && purpose.getString().equals("batch")) {
-        return add(
-            "file-" + UUID.randomUUID(),
-            file.getFilename(),
-            "batch",
-            Files.write(queue.files.create(), file.get()));
+        checkArgument(
+            request.rules().batchDeployment.isEmpty()
+                || form.getBodyHttpData("expires_after[seconds]") != null,
+            "too many files that never expire");
+        String id = "file-" + UUID.randomUUID();
+        readyAt.put(id, Instant.now().plus(request.rules().filePending));
+        return add(id, file.getFilename(), "batch", Files.write(queue.files.create(), file.get()));
       }
       throw new IllegalArgumentException("a file and the purpose batch are required");
     } finally {
       form.destroy();
     }
+  }
+
+  private boolean isPending(String file) {
+    return readyAt.getOrDefault(file, Instant.MIN).isAfter(Instant.now());
+  }
+
+  private ObjectNode withStatus(ObjectNode file) {
+    return isPending(file.path("id").asText()) ? file.deepCopy().put("status", "pending") : file;
   }
 
   private ObjectNode add(String id, String name, String purpose, Path content) {
@@ -124,7 +135,11 @@ final class OpenAiBatchEndpoint {
         Json.MAPPER
             .readValue(request.body(), ObjectNode.class)
             .retain("input_file_id", "endpoint", "completion_window", "metadata");
-    String endpoint = creation.path("endpoint").asText();
+    String endpoint =
+        (request.rules().batchDeployment.isEmpty() ? "" : "/v1")
+            + creation.path("endpoint").asText();
+    checkArgument(
+        !isPending(creation.path("input_file_id").asText()), "the file has not been processed yet");
     checkArgument(
         List.of(ModelRequest.CHAT, ModelRequest.EMBEDDINGS).contains(endpoint), "unknown endpoint");
     checkArgument(

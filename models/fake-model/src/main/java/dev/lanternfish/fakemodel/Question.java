@@ -26,6 +26,7 @@ final class Question {
   /** The starts of its prompt that are to be cached, the shortest first. */
   final List<PromptCache.Prefix> prefixes = new ArrayList<>(0);
 
+  String cacheKey = "";
   Tier tier = Tier.STANDARD;
   long inputTokens;
   long cachedTokens;
@@ -60,7 +61,8 @@ final class Question {
             + cachedTokens * prices.cachedInputPrice
             + cacheWriteTokens * prices.cacheWritePrice
             + outputTokens * prices.outputPrice;
-    return list / 1e6 * (tier == Tier.STANDARD ? 1 : 1 - prices.batchDiscount);
+    boolean isLong = prices.longPromptTokens > 0 && inputTokens > prices.longPromptTokens;
+    return list * (isLong ? 5 : 1) / 1e6 * (tier == Tier.STANDARD ? 1 : 1 - prices.batchDiscount);
   }
 
   long countedTokens(Quota.TokenCounting rule) {

@@ -18,6 +18,8 @@ import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Pool;
+import dev.lanternfish.core.model.Prices;
+import dev.lanternfish.core.model.Route;
 import dev.lanternfish.gateway.Providers;
 import java.time.Duration;
 import java.time.temporal.ChronoUnit;
@@ -43,6 +45,7 @@ final class ModelOptions {
           "served_as",
           "fuse_questions",
           "logprobs",
+          "long_prompt_tokens",
           "reuse_answers");
 
   private ModelOptions() {}
@@ -127,11 +130,27 @@ final class ModelOptions {
       }
     }
     checkFusing(model);
+    checkLongPrompts(entry, model);
     if (model.logprobs() && model.packRows() > 1) {
       throw SqlException.unsupported("logprobs with pack_rows");
     }
     model.pool().routes().forEach(route -> checkApi(model, route.gateway()));
     return model;
+  }
+
+  private static void checkLongPrompts(ModelEntry entry, Model model) {
+    if ((entry.options().containsKey("long_input_price")
+            || entry.options().containsKey("long_output_price"))
+        && !entry.options().containsKey("long_prompt_tokens")) {
+      throw invalid("long_input_price and long_output_price need long_prompt_tokens");
+    }
+    for (Route route : model.pool().routes()) {
+      Prices usual = route.prices();
+      Prices dearer = usual.forPrompt(Long.MAX_VALUE);
+      if (dearer.input() < usual.input() || dearer.output() < usual.output()) {
+        throw invalid("a long prompt's prices must not be below the others");
+      }
+    }
   }
 
   private static void checkFusing(Model model) {

@@ -17,6 +17,8 @@ import java.util.Set;
  * @param proxyAnswers rows answered by a learned proxy
  * @param shortenedRows those whose answer is about only the ends of their text
  * @param gatewaysDown those that did not work at some time, while others of their pool did
+ * @param cachedTokens of the input, those that the provider read from its prompt cache
+ * @param thinksUnasked whether output caps were raised for thoughts that a parameter can turn off
  */
 public record CallStats(
     long calls,
@@ -30,7 +32,9 @@ public record CallStats(
     int packsCutTo,
     long proxyAnswers,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long shortenedRows,
-    Set<String> gatewaysDown) {
+    Set<String> gatewaysDown,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long cachedTokens,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean thinksUnasked) {
   public static final CallStats ZERO = new CallStats(0, 0, 0, 0, 0, 0, 0, 0);
 
   /** A stored record lacks the parts that are newer than it. */
@@ -59,7 +63,27 @@ public record CallStats(
         0,
         0,
         0,
-        Set.of());
+        Set.of(),
+        0,
+        false);
+  }
+
+  public CallStats withCached(long tokens) {
+    return new CallStats(
+        calls,
+        retries,
+        hedges,
+        sharedCalls,
+        cacheHits,
+        inputTokens,
+        outputTokens,
+        cost,
+        packsCutTo,
+        proxyAnswers,
+        shortenedRows,
+        gatewaysDown,
+        tokens,
+        thinksUnasked);
   }
 
   public CallStats plus(CallStats other) {
@@ -77,7 +101,9 @@ public record CallStats(
             : Math.min(packsCutTo, other.packsCutTo),
         proxyAnswers + other.proxyAnswers,
         shortenedRows + other.shortenedRows,
-        Sets.union(gatewaysDown, other.gatewaysDown));
+        Sets.union(gatewaysDown, other.gatewaysDown),
+        cachedTokens + other.cachedTokens,
+        thinksUnasked || other.thinksUnasked);
   }
 
   /** Without the counts of rows that cost nothing. */
@@ -94,7 +120,9 @@ public record CallStats(
         packsCutTo,
         0,
         0,
-        gatewaysDown);
+        gatewaysDown,
+        cachedTokens,
+        thinksUnasked);
   }
 
   public CallStats minus(CallStats other) {
@@ -110,6 +138,8 @@ public record CallStats(
         0,
         proxyAnswers - other.proxyAnswers,
         shortenedRows - other.shortenedRows,
-        Set.of());
+        Set.of(),
+        cachedTokens - other.cachedTokens,
+        false);
   }
 }

@@ -70,7 +70,14 @@ public record Pool(
     List<Route> current = new ArrayList<>();
     for (Route route : newest.routes) {
       routeThrough(route.gatewayName())
-          .map(own -> new Route(own.gateway(), own.remoteName(), own.prices(), route.fallback()))
+          .map(
+              own ->
+                  new Route(
+                      own.gateway(),
+                      own.remoteName(),
+                      own.prices(),
+                      route.fallback(),
+                      own.batchName()))
           .ifPresent(current::add);
     }
     return current.isEmpty() ? routes : current;

@@ -145,7 +145,8 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
     bill =
         bill.plus(
             new CallStats(
-                1, 0, 0, 0, 0, usage.inputTokens(), usage.outputTokens(), usage.cost(model)));
+                    1, 0, 0, 0, 0, usage.inputTokens(), usage.outputTokens(), usage.cost(model))
+                .withCached(usage.cachedTokens()));
   }
 
   private void match(BatchLine line, int request) {
@@ -171,7 +172,10 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
         && !isByAnother(answered.signature(), line)) {
       // A line that ran out while reasoning has just raised the cap that a live call would get.
       boolean hadRoom = line.cap() >= BatchLine.fullCap(prompt, line.texts());
-      take(line, answered, hadRoom && Arrays.equals(again.post().body(), line.bodyFor(model)));
+      take(
+          line,
+          answered,
+          hadRoom && Arrays.equals(again.post().body(), line.bodyFor(model.remoteName())));
     }
   }
 

@@ -4,7 +4,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.Json;
-import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.http.Post;
@@ -90,15 +89,13 @@ record BatchLine(
   }
 
   /** Each gateway of a pool may have its own name for the model. */
-  byte[] bodyFor(Model model) {
-    if (model.remoteName().equals(remoteName)) {
+  byte[] bodyFor(String name) {
+    if (name.equals(remoteName)) {
       return body.getBytes();
     }
     try {
       return Json.write(
-          Json.MAPPER
-              .readValue(body.getBytes(), ObjectNode.class)
-              .put("model", model.remoteName()));
+          Json.MAPPER.readValue(body.getBytes(), ObjectNode.class).put("model", name));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -64,7 +64,9 @@ public record BatchSteps(
                       BatchLines.read(
                           store,
                           file,
-                          (line, _) -> action.accept(line.bodyFor(task.purchase().model()))),
+                          (line, _) ->
+                              action.accept(
+                                  line.bodyFor(task.purchase().model().route().nameInBatches()))),
                   maySend));
       case FIND ->
           Report.of(api.find(task.tag(), file.requests(), task.triedAt(), task.knownIds()));

@@ -7,7 +7,6 @@ import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.batch.BatchException;
 import dev.lanternfish.gateway.batch.RemoteBatch;
-import dev.lanternfish.gateway.provider.TokenUsage;
 import dev.lanternfish.net.Method;
 import java.time.Duration;
 import java.time.Instant;
@@ -72,7 +71,9 @@ public record BatchTask(
       long known = bill.calls() > 0 ? bill.calls() : file.requests();
       long input = requests * (bill.calls() > 0 ? bill.inputTokens() : file.inputTokens()) / known;
       long output = requests * (bill.calls() > 0 ? bill.outputTokens() : file.outputCaps()) / known;
-      double cost = new TokenUsage(input, 0, output, false).in(Tier.BATCH).cost(model);
+      double cost =
+          model.gateway().priceShare(Tier.BATCH)
+              * model.prices().forPrompt(input / Math.max(1, requests)).cost(input, 0, output);
       return new Receipt(
           bill.plus(new CallStats(requests, 0, 0, 0, 0, input, output, cost)),
           answers,

@@ -33,6 +33,8 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
     void aborted(CallGroup group);
 
     boolean isShutOut(long now);
+
+    CacheKeys.Key cacheKey(Prompt prompt);
   }
 
   /** The text and attachments of a request's only input. */
@@ -82,6 +84,7 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   private FailedRun.@Nullable Period askedIn;
   private @Nullable Silence silence;
   private Listener listener;
+  private CacheKeys.@Nullable Key cacheKey;
   private @Nullable Handle handle;
   private int needed;
   private boolean inherited;
@@ -205,6 +208,14 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   @Override
   public Prompt.Encoded encode() {
     Tier tier = flex ? Tier.FLEX : Tier.STANDARD;
+    // Probes have no key, so a row that is on trial against them must have none.
+    if (attached == null
+        && !isProbe()
+        && prompt.takesCacheKey()
+        && calls.stream().allMatch(call -> call.askedIn == null)) {
+      cacheKey = listener.cacheKey(prompt);
+      return prompt.encode(texts(), load.cap(), tier, cacheKey.name);
+    }
     if (attached == null) {
       return isProbe()
           ? prompt.encodeProbe(
@@ -241,6 +252,9 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   @Override
   public void ended(Outcome outcome, long now) {
     handle = null;
+    if (cacheKey != null && outcome instanceof Outcome.Answered) {
+      cacheKey.answered();
+    }
     heldBack = listener.holdsBack(this, outcome, now);
     if (!heldBack) {
       end(() -> listener.ended(this, outcome, now));

@@ -13,6 +13,7 @@ import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.random.RandomGenerator;
 
 /** What this owner has learned about one model behind one gateway. It outlives statements. */
 public final class RemoteModel {
@@ -37,6 +38,11 @@ public final class RemoteModel {
           .<List<Object>, PackCheck>build()
           .asMap();
   private final Map<List<Object>, ServedName> servedNames = new HashMap<>();
+  private final Map<Question, CacheKeys> cacheKeys =
+      CacheBuilder.newBuilder()
+          .maximumSize(REMEMBERED_QUESTIONS)
+          .<Question, CacheKeys>build()
+          .asMap();
   private int longestUnchecked;
   private int embeddingInputs = 256;
   private int largestAnswered;
@@ -64,6 +70,10 @@ public final class RemoteModel {
 
   Prompt prompt(Model model, Question question) {
     return provider.prompt(model, question);
+  }
+
+  CacheKeys cacheKeys(Question question, RandomGenerator random) {
+    return cacheKeys.computeIfAbsent(question, _ -> new CacheKeys(random.nextLong()));
   }
 
   /** It starts afresh with the model's answers, which is how to accept a change of model. */

@@ -433,6 +433,11 @@ final class RouteQueue
   }
 
   @Override
+  public CacheKeys.Key cacheKey(Prompt prompt) {
+    return remote.cacheKeys(prompt.question(), site.loop().random()).take(site.loop().nanos());
+  }
+
+  @Override
   public @Nullable Request next(long now, long heaviest) {
     if (now - lastSentAt < SLOW_PACE && isShutOut(now)) {
       return null;
@@ -565,6 +570,9 @@ final class RouteQueue
   public void ended(CallGroup group, Outcome unscreened, long now) {
     Outcome outcome = cuts.screen(group, names.screen(group, unscreened));
     boolean answered = outcome instanceof Outcome.Answered;
+    if (answered && group.prompt().thinksUnasked()) {
+      tally().thinksUnasked();
+    }
     if (group.flex) {
       flexBackoff.replied(outcome);
     } else if (outcome instanceof Outcome.Throttled) {

@@ -154,7 +154,9 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
     if (payer != null && usage.inputTokens() + usage.outputTokens() > 0) {
       payer.site().replied(usage.outputTokens() - request.load().cap());
     }
-    end(new Bill(usage.inputTokens(), usage.outputTokens(), usage.cost(model())));
+    end(
+        new Bill(
+            usage.inputTokens(), usage.cachedTokens(), usage.outputTokens(), usage.cost(model())));
     request.ended(outcome, now);
   }
 

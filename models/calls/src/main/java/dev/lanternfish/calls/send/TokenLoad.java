@@ -104,11 +104,17 @@ public record TokenLoad(
    */
   public Amount worstCase(Model model, long excess) {
     return new Amount(
-        1, mostInput + cap + excess, model.prices().mostCost(mostInput, cap + excess));
+        1,
+        mostInput + cap + excess,
+        model.prices().forPrompt(mostInput).mostCost(mostInput, cap + excess));
   }
 
   /** For a request whose reply nobody read. Many gateways finish it, and bill it. */
   Bill unread(Model model) {
-    return new Bill(likelyInput, likelyOutput, model.cost(likelyInput, likelyOutput));
+    return new Bill(
+        likelyInput,
+        0,
+        likelyOutput,
+        model.prices().forPrompt(likelyInput).cost(likelyInput, 0, likelyOutput));
   }
 }

@@ -177,14 +177,15 @@ public final class Account {
   public void correct(Model model, Bill estimate, Bill real) {
     var more =
         new CallStats(
-            0,
-            0,
-            0,
-            0,
-            0,
-            real.inputTokens() - estimate.inputTokens(),
-            real.outputTokens() - estimate.outputTokens(),
-            real.cost() - estimate.cost());
+                0,
+                0,
+                0,
+                0,
+                0,
+                real.inputTokens() - estimate.inputTokens(),
+                real.outputTokens() - estimate.outputTokens(),
+                real.cost() - estimate.cost())
+            .withCached(real.cachedTokens());
     if (!more.equals(CallStats.ZERO)) {
       corrections.accept(new Reports.Correction(statement, model.name(), more));
     }
@@ -192,7 +193,9 @@ public final class Account {
 
   /** Counts a request in the day's usage alone, so that it takes nothing from the budget. */
   public void addToDay(Model model, Bill bill) {
-    var used = new CallStats(1, 0, 0, 0, 0, bill.inputTokens(), bill.outputTokens(), bill.cost());
+    var used =
+        new CallStats(1, 0, 0, 0, 0, bill.inputTokens(), bill.outputTokens(), bill.cost())
+            .withCached(bill.cachedTokens());
     corrections.accept(new Reports.Correction(statement, model.name(), used));
   }
 

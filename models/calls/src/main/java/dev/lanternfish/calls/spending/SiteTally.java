@@ -38,7 +38,9 @@ public final class SiteTally {
   private long retries;
   private long hedges;
   private long inputTokens;
+  private long cachedTokens;
   private long outputTokens;
+  private boolean thinks;
   private double cost;
   private int packsCutTo;
   private long proxyAnswers;
@@ -162,6 +164,10 @@ public final class SiteTally {
     return (inputTokens + 1) * prices.input() + (outputTokens + 1) * prices.output();
   }
 
+  public void thinksUnasked() {
+    thinks = true;
+  }
+
   public void packsCutTo(int rows) {
     packsCutTo = packsCutTo == 0 ? rows : Math.min(packsCutTo, rows);
   }
@@ -221,6 +227,7 @@ public final class SiteTally {
   void add(Bill bill) {
     open--;
     inputTokens += bill.inputTokens();
+    cachedTokens += bill.cachedTokens();
     outputTokens += bill.outputTokens();
     cost += bill.cost();
   }
@@ -260,7 +267,9 @@ public final class SiteTally {
             packsCutTo,
             proxyAnswers,
             shortenedRows,
-            gatewaysDown);
+            gatewaysDown,
+            cachedTokens,
+            thinks);
     return new Reports.Site(
         site.id(),
         site.model().name(),

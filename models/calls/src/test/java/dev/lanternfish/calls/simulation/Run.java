@@ -76,6 +76,7 @@ final class Run {
   int maxOutputTokens;
   int maxInputBytes;
   double price = 1;
+  boolean cachePrice;
   boolean hedging;
   boolean fallback;
   List<String> gateways = List.of("main");
@@ -149,7 +150,11 @@ final class Run {
       boolean spare = name.equals("spare");
       double own = spare ? sparePrice : price;
       routes.add(
-          new Route(world.gateway(name), remoteName, Prices.of(own, own), spare && fallback));
+          new Route(
+              world.gateway(name),
+              remoteName,
+              cachePrice ? new Prices(own, own / 10, own, own, true, null) : Prices.of(own, own),
+              spare && fallback));
     }
     return new Pool("small", revision, remoteName, routes);
   }

@@ -58,6 +58,7 @@ final class Service {
     final long at;
     String instruction = "";
     boolean forbidsStoring;
+    String cacheKey = "";
     List<Media> media = List.of();
     long inputTokens;
     long outputTokens;
@@ -380,6 +381,7 @@ final class Service {
           new Arrival(worker, textsOf(request), request.path("max_tokens").asInt(), time.now());
       arrival.instruction = request.at("/messages/0/content").asText();
       arrival.media = mediaOf(request);
+      arrival.cacheKey = request.path("prompt_cache_key").asText();
       arrival.forbidsStoring = request.has("store");
       arrivals.add(arrival);
       byte[] body = reply(arrival, request);

@@ -84,6 +84,16 @@ final class AnthropicMessages implements ChatApi {
   }
 
   @Override
+  public boolean takesCacheKey() {
+    return false;
+  }
+
+  @Override
+  public boolean leavesThinkingUnsaid() {
+    return !parameters.has("thinking");
+  }
+
+  @Override
   public boolean mayAskForFlex() {
     return false;
   }

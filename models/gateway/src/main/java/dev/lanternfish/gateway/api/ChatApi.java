@@ -38,6 +38,11 @@ interface ChatApi {
   /** Whether requests should say what to cache, as far as is known. */
   boolean takesCacheMarks();
 
+  boolean takesCacheKey();
+
+  /** Whether the API lets thinking be turned off, and the model's parameters say nothing of it. */
+  boolean leavesThinkingUnsaid();
+
   boolean mayAskForFlex();
 
   boolean mayForbidStoring();

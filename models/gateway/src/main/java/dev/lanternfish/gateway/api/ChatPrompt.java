@@ -1,5 +1,7 @@
 package dev.lanternfish.gateway.api;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.fasterxml.jackson.core.JsonGenerator;
 import dev.lanternfish.core.attachment.Attachment;
 import dev.lanternfish.core.model.Answer.Reason;
@@ -16,6 +18,7 @@ import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
@@ -154,6 +157,50 @@ final class ChatPrompt implements Prompt {
     return single.systemBytes() >= CACHEABLE_BYTES
         && (caching(single) == Caching.INSTRUCTION
             || model.prices().cachedInput() < model.prices().input());
+  }
+
+  @Override
+  public boolean thinksUnasked() {
+    return dialect.reasons && namedCap() == 0 && api.leavesThinkingUnsaid();
+  }
+
+  @Override
+  public boolean takesCacheKey() {
+    return api.takesCacheKey()
+        && (dialect.hasTakenCacheKey || !dialect.refusesCacheKey)
+        && gainsFromCache();
+  }
+
+  @Override
+  public Encoded encode(List<byte[]> texts, int cap, Tier tier, String cacheKey) {
+    Encoded plain = encode(texts, cap, tier);
+    Post post = plain.post();
+    byte[] field = (",\"prompt_cache_key\":\"" + cacheKey + "\"}").getBytes(US_ASCII);
+    byte[] body = Arrays.copyOf(post.body(), post.body().length - 1 + field.length);
+    System.arraycopy(field, 0, body, body.length - field.length, field.length);
+    return new Encoded(post.withBody(body), reply -> decodeWithKey(reply, plain.decoder()));
+  }
+
+  /**
+   * A server that knows no such field may not name it, so any refusal counts until one is taken.
+   */
+  private Outcome decodeWithKey(Reply reply, Decoder usual) {
+    if (!dialect.hasTakenCacheKey && reply.status() != 200) {
+      // The usual decoder would take it for a refusal of the cache's marks.
+      var refusal = new Refusal(model, reply, 0);
+      if (refusal.isAboutCacheKey()) {
+        dialect.refusesCacheKey = true;
+        return new Outcome.Reworded(refusal.usage());
+      }
+    }
+    Outcome outcome = usual.decode(reply);
+    dialect.hasTakenCacheKey |= outcome instanceof Outcome.Answered;
+    if (!dialect.hasTakenCacheKey
+        && (outcome instanceof Outcome.Unexplained || outcome instanceof Outcome.Fatal)) {
+      dialect.refusesCacheKey = true;
+      return new Outcome.Reworded(outcome.usage());
+    }
+    return outcome;
   }
 
   private Caching caching(Wording wording) {

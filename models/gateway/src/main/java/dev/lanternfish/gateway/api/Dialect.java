@@ -15,6 +15,8 @@ final class Dialect {
   boolean refusesFlex;
   boolean reportsCacheWrites;
   boolean refusesCacheMarks;
+  boolean hasTakenCacheKey;
+  boolean refusesCacheKey;
 
   final StoreField store = new StoreField();
   final SchemaTrust schemaTrust = new SchemaTrust();

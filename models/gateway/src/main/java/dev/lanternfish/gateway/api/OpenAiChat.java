@@ -83,6 +83,16 @@ final class OpenAiChat implements ChatApi {
   }
 
   @Override
+  public boolean takesCacheKey() {
+    return !parameters.has("prompt_cache_key");
+  }
+
+  @Override
+  public boolean leavesThinkingUnsaid() {
+    return false;
+  }
+
+  @Override
   public boolean mayAskForFlex() {
     return !parameters.has("service_tier");
   }

@@ -133,6 +133,10 @@ final class Refusal {
     return isAbout(Meaning.CACHE_MARKS);
   }
 
+  boolean isAboutCacheKey() {
+    return isBadRequest() && words.contains("prompt_cache_key");
+  }
+
   boolean isAboutFlex() {
     return isAbout(Meaning.FLEX_TIER);
   }

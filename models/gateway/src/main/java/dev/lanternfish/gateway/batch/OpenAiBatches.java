@@ -1,8 +1,10 @@
 package dev.lanternfish.gateway.batch;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.gateway.batch.BatchException.Kind;
 import dev.lanternfish.gateway.batch.RemoteBatch.Stage;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Map;
@@ -15,15 +17,75 @@ import java.util.stream.Stream;
 /** OpenAI's files and batches. The tag is in the batch's metadata, and in its file's name. */
 record OpenAiBatches(BatchHttp http) implements BatchApi {
   private static final String TAG = "lanternfish";
+  private static final String VERSION = "/v1";
+
+  /** The longest that OpenAI and Azure take. Without an expiry, Azure holds only 500 files. */
+  private static final long EXPIRY_SECONDS = Duration.ofDays(30).toSeconds();
+
+  private static final Set<String> NOT_READY = Set.of("pending", "running");
+  private static final Duration FILE_POLL = Duration.ofMillis(500);
+  private static final int MOST_FILE_POLLS = 600;
+
+  /** For so many polls, a refusal may be for a file that does not say whether it is ready. */
+  private static final int DOUBTFUL_POLLS = 20;
 
   @Override
   public RemoteBatch create(
       String tag, String operation, BatchApi.Bodies bodies, BooleanSupplier wanted) {
-    String endpoint = "/v1/" + operation;
+    String endpoint = VERSION + "/" + operation;
+    JsonNode file;
+    try {
+      file = upload(tag, endpoint, bodies, wanted, true);
+    } catch (BatchException e) {
+      if (e.kind() != Kind.REFUSED) {
+        throw e;
+      }
+      // Not every gateway knows an expiry.
+      file = upload(tag, endpoint, bodies, wanted, false);
+    }
+    String id = BatchHttp.id(file);
+    String status = file.path("status").asText("processed");
+    for (int polls = 0, refusals = 0; polls < MOST_FILE_POLLS; polls++) {
+      if (!NOT_READY.contains(status)) {
+        try {
+          return createInAnyForm(tag, endpoint, id, wanted);
+        } catch (BatchException e) {
+          boolean refused = e.kind() == Kind.REFUSED || e.kind() == Kind.MISSING;
+          if (!refused || status.equals("processed") || ++refusals == DOUBTFUL_POLLS) {
+            throw e;
+          }
+        }
+      }
+      Uninterruptibles.sleepUninterruptibly(FILE_POLL);
+      Upload.check(wanted);
+      status = statusOf(id, status);
+    }
+    throw new BatchException(Kind.TRANSIENT, "it has not finished reading the upload");
+  }
+
+  /** A file that is new may not be found yet. */
+  private String statusOf(String file, String last) {
+    try {
+      return http.get("files/" + BatchHttp.escape(file)).path("status").asText("processed");
+    } catch (BatchException e) {
+      return e.kind() == Kind.TRANSIENT ? last : "unknown";
+    }
+  }
+
+  private JsonNode upload(
+      String tag,
+      String endpoint,
+      BatchApi.Bodies bodies,
+      BooleanSupplier wanted,
+      boolean expires) {
     String boundary = UUID.randomUUID().toString();
     String part = "--" + boundary + "\r\nContent-Disposition: form-data; name=";
     try (var upload = new Upload(http.scratch(), wanted)) {
       upload.add(part + "\"purpose\"\r\n\r\nbatch\r\n");
+      if (expires) {
+        upload.add(part + "\"expires_after[anchor]\"\r\n\r\ncreated_at\r\n");
+        upload.add(part + "\"expires_after[seconds]\"\r\n\r\n" + EXPIRY_SECONDS + "\r\n");
+      }
       upload.add(part + "\"file\"; filename=\"" + fileName(tag) + "\"\r\n");
       upload.add("Content-Type: application/jsonl\r\n\r\n");
       var requests = new AtomicInteger();
@@ -36,22 +98,38 @@ record OpenAiBatches(BatchHttp http) implements BatchApi {
             upload.add("}\n");
           });
       upload.add("\r\n--" + boundary + "--\r\n");
-      JsonNode file =
-          http.upload("files", "multipart/form-data; boundary=" + boundary, upload, Kind.TRANSIENT);
-      upload.checkWanted();
-      return read(
-          http.create(
-              "batches",
-              Map.of(
-                  "input_file_id",
-                  BatchHttp.id(file),
-                  "endpoint",
-                  endpoint,
-                  "completion_window",
-                  "24h",
-                  "metadata",
-                  Map.of(TAG, tag))));
+      return http.upload(
+          "files", "multipart/form-data; boundary=" + boundary, upload, Kind.TRANSIENT);
     }
+  }
+
+  /** Azure may want the endpoint without its version. A refusal has made no batch. */
+  private RemoteBatch createInAnyForm(
+      String tag, String endpoint, String file, BooleanSupplier wanted) {
+    try {
+      return createFrom(tag, endpoint, file, wanted);
+    } catch (BatchException e) {
+      if (e.kind() != Kind.REFUSED) {
+        throw e;
+      }
+      return createFrom(tag, endpoint.substring(VERSION.length()), file, wanted);
+    }
+  }
+
+  private RemoteBatch createFrom(String tag, String endpoint, String file, BooleanSupplier wanted) {
+    Upload.check(wanted);
+    return read(
+        http.create(
+            "batches",
+            Map.of(
+                "input_file_id",
+                file,
+                "endpoint",
+                endpoint,
+                "completion_window",
+                "24h",
+                "metadata",
+                Map.of(TAG, tag))));
   }
 
   @Override

@@ -76,6 +76,10 @@ final class Upload implements AutoCloseable {
 
   void checkWanted() {
     askedAt = System.nanoTime();
+    check(wanted);
+  }
+
+  static void check(BooleanSupplier wanted) {
     if (!wanted.getAsBoolean()) {
       throw new BatchException(BatchException.Kind.TRANSIENT, "the upload was stopped");
     }

@@ -25,4 +25,8 @@ public record Post(
   public Post(String operation, byte[] body, int maxReplyBytes) {
     this(operation, body, maxReplyBytes, Duration.ZERO);
   }
+
+  public Post withBody(byte[] other) {
+    return new Post(operation, other, maxReplyBytes, leastTimeout, contentType);
+  }
 }

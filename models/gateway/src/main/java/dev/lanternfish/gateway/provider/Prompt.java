@@ -44,6 +44,23 @@ public interface Prompt {
     return false;
   }
 
+  /** Whether its cap has room for thoughts that the model has by default, and need not have. */
+  default boolean thinksUnasked() {
+    return false;
+  }
+
+  /**
+   * Whether a request may name a key, by which the provider finds the machine that has its start.
+   */
+  default boolean takesCacheKey() {
+    return false;
+  }
+
+  /** A request of that kind. The key holds only letters, digits and hyphens. */
+  default Encoded encode(List<byte[]> texts, int cap, Tier tier, String cacheKey) {
+    return encode(texts, cap, tier);
+  }
+
   /**
    * @param texts UTF-8
    * @param cap the most tokens that this reply may hold

@@ -37,6 +37,7 @@ public record Signature(String name, boolean countsNothing) {
     String stem = stem();
     return !stem.isEmpty()
         && (stem.equals(stem(asked.remoteName()))
+            || stem.equals(stem(asked.route().nameInBatches()))
             || stem.equals(stem(asked.pool().baseName()))
             || asked.servedAs().stream().map(Signature::stem).anyMatch(stem::equals));
   }

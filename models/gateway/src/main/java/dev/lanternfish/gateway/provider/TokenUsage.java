@@ -33,6 +33,9 @@ public record TokenUsage(
 
   public double cost(Model model) {
     return model.gateway().priceShare(tier)
-        * model.prices().cost(inputTokens, cachedTokens, cacheWriteTokens, outputTokens);
+        * model
+            .prices()
+            .forPrompt(inputTokens)
+            .cost(inputTokens, cachedTokens, cacheWriteTokens, outputTokens);
   }
 }

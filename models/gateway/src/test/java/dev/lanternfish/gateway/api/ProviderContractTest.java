@@ -211,7 +211,9 @@ class ProviderContractTest extends ProviderFixture {
   }
 
   private void setPrices(double cacheWrite) {
-    model.findParent("prices").putPOJO("prices", new Prices(0.15, 0.015, cacheWrite, 0.60, true));
+    model
+        .findParent("prices")
+        .putPOJO("prices", new Prices(0.15, 0.015, cacheWrite, 0.60, true, null));
   }
 
   private Prompt ask(ModelFunction function, Object... arguments) {

@@ -16,7 +16,13 @@ record SampledKeys(Estimator estimator) {
   /** No larger table is in its sample whole. */
   private static final double MOST_ROWS = 100_000;
 
-  /** The part of the matches that {@link Selectivity#ofJoin} expects which the samples bear out. */
+  /** A sample with fewer matches may have had them by chance. */
+  private static final int CONVINCING_MATCHES = 30;
+
+  /**
+   * The matches that the samples show, for each that {@link Selectivity#ofJoin} expects. There are
+   * more where both sides' filters keep the same keys.
+   */
   double shareOfForeignKeyMatches(Rel.Join join) {
     boolean leftIsSmall = estimator.largestScan(join.left()) < estimator.largestScan(join.right());
     Rel small = leftIsSmall ? join.left() : join.right();
@@ -49,8 +55,18 @@ record SampledKeys(Estimator estimator) {
             all ->
                 estimator
                     .tally(large, Logic.TRUE, largeKeys)
-                    .map(some -> Math.max(some.pairsWith(all), some.weight() > 1 ? ifEven : 0)))
-        .map(counted -> Math.min(1, counted / expected))
+                    .map(some -> pairs(some, all, ifEven, expected)))
+        .map(counted -> counted / expected)
         .orElse(1.0);
+  }
+
+  private static double pairs(
+      SampledStatistics.Tally some, SampledStatistics.Tally all, double ifEven, double expected) {
+    double counted = some.pairsWith(all);
+    if (some.weight() <= 1
+        || (counted > expected && counted / some.weight() >= CONVINCING_MATCHES)) {
+      return counted;
+    }
+    return Math.min(expected, Math.max(counted, ifEven));
   }
 }

@@ -201,6 +201,9 @@ public record SiteEstimate(
   }
 
   public double costOnRoute() {
-    return site.model().cost((long) inputTokens, (long) cachedTokens, (long) outputTokens);
+    return site.model()
+        .prices()
+        .forPrompt((long) (inputTokens / Math.max(1, requests)))
+        .cost((long) inputTokens, (long) cachedTokens, (long) outputTokens);
   }
 }

@@ -72,7 +72,7 @@ public record BatchSpending(Workload workload, double reserved) {
       RoleSpending spending = RoleSpending.read(catalog, key);
       spending.withSpent(PROCESS, spending.spentBy(PROCESS) + bill.cost()).write(catalog);
     }
-    UsageEntry usage = UsageEntry.read(catalog, today, workload.user(), userSalt);
+    UsageEntry usage = UsageEntry.read(catalog, today, workload.user(), userSalt, workload.group());
     Map<String, CallStats> totals =
         new TreeMap<>(usage.byProcess().getOrDefault(PROCESS, Map.of()));
     totals.merge(model, bill, CallStats::plus);

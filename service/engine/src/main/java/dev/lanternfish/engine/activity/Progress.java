@@ -239,9 +239,18 @@ public record Progress(
     return Streams.concat(
             nullNotice().stream(),
             packingNotice().stream(),
+            thinkingNotice().stream(),
             overflowNotice().stream(),
             gatewayNotices())
         .toList();
+  }
+
+  private Optional<Notice> thinkingNotice() {
+    return calls.thinksUnasked()
+        ? Optional.of(
+            Notice.of(
+                "a model thinks before it answers, so each request holds 4,096 more output tokens of the quota; to turn that off, set its parameters to '{\"thinking\": {\"type\": \"disabled\"}}'"))
+        : Optional.empty();
   }
 
   private Stream<Notice> gatewayNotices() {

@@ -25,7 +25,7 @@ public final class UsageLedger {
   private static final Method<Boolean, Boolean> SAVE =
       new Method<>("usage.save", Boolean.class, Boolean.class, Coordinators.TIMEOUT);
 
-  private record UserDay(LocalDate day, String user, long salt) {}
+  private record UserDay(LocalDate day, String user, long salt, String group) {}
 
   private final Catalog catalog;
   private final Coordinators coordinators;
@@ -114,7 +114,9 @@ public final class UsageLedger {
   /** {@code payers} are the user, all their roles, and the statement's resource group. */
   synchronized void add(
       StatementContext statement, List<RoleSpending.Key> payers, String model, CallStats more) {
-    var day = new UserDay(today(), statement.user(), statement.models().userSalt());
+    var day =
+        new UserDay(
+            today(), statement.user(), statement.models().userSalt(), statement.workload().group());
     byUser.computeIfAbsent(day, _ -> new HashMap<>()).merge(model, more, CallStats::plus);
     unsavedUsers.add(day);
     charge(payers, more.cost());
@@ -136,7 +138,7 @@ public final class UsageLedger {
   }
 
   private synchronized UsageEntry current(CatalogView draft, UserDay key) {
-    UsageEntry stored = UsageEntry.read(draft, key.day(), key.user(), key.salt());
+    UsageEntry stored = UsageEntry.read(draft, key.day(), key.user(), key.salt(), key.group());
     Map<String, CallStats> own = byUser.get(key);
     return own == null ? stored : stored.withTotals(self(), own);
   }

@@ -115,7 +115,12 @@ public record BatchOrder(
     BatchFile file = batch.file();
     Model model = model(batch);
     long tokens = file.worstCase().tokens();
-    double live = model.prices().mostCost(tokens - file.outputCaps(), file.outputCaps());
+    long input = tokens - file.outputCaps();
+    double live = model.prices().mostCost(input, file.outputCaps());
+    if (model.prices().longPrompts() != null) {
+      // The file knows which of its prompts may be long, but at the prices of its survey's gateway.
+      live = Math.max(live, file.worstCase().cost());
+    }
     return new Amount(file.requests(), tokens, live * model.gateway().priceShare(Tier.BATCH));
   }
 

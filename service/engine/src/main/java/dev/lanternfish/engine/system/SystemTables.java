@@ -257,7 +257,9 @@ final class SystemTables {
         .column("day", SqlType.DATE, usage -> usage.entry().day())
         .text("user_name", usage -> usage.entry().user())
         .text("model", Usage::model)
-        .calls(Usage::stats);
+        .calls(Usage::stats)
+        .bigint("cached_tokens", usage -> usage.stats().cachedTokens())
+        .text("resource_group", usage -> usage.entry().group());
   }
 
   private static List<Usage> usage(StatementScope scope) {

@@ -28,7 +28,7 @@ class UpgradedUsageTest {
     var day = LocalDate.of(2026, 5, 4);
     assertThat(RoleSpending.read(upgraded, new RoleSpending.Key(day, "ana", 0, false)).total())
         .isEqualTo(7.5);
-    assertThat(UsageEntry.read(upgraded, day, "ana", 0).byModel())
+    assertThat(UsageEntry.read(upgraded, day, "ana", 0, null).byModel())
         .containsOnlyKeys("small", "cost");
   }
 }

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.StringJoiner;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** A job that asks several questions of each ticket, with {@code fuse_questions} and without. */
@@ -44,8 +45,13 @@ final class QuestionsRun {
       description = "Ask 2 to 5 questions of every ticket instead, fused and then apart.")
   int count;
 
-  @Option(names = "--fused-only", description = "With --questions, leave out the second run.")
-  boolean fusedOnly;
+  @Option(names = "--only", description = "With --questions, one run: ${COMPLETION-CANDIDATES}.")
+  @Nullable Way only;
+
+  enum Way {
+    FUSED,
+    APART
+  }
 
   void run(Rig rig, RigOptions options, boolean badNight)
       throws IOException, InterruptedException, SQLException {
@@ -54,14 +60,14 @@ final class QuestionsRun {
       sql.run(
           "CREATE MODEL fused WITH (gateway = 'main', name = 'quill-small', input_price = 0.15, output_price = 0.60, fuse_questions = true)");
     }
-    Figures fused = run(rig, options, "fused", badNight);
-    if (!fusedOnly) {
+    Figures first = run(rig, options, only == Way.APART ? "small" : "fused", badNight);
+    if (only == null) {
       Figures apart = run(rig, options, "small", badNight);
       System.out.printf(
           "%nfused to apart  %.2f times the rows an hour, %.1f%% of the input tokens, %.1f%% of the bill%n",
-          fused.rowsAnHour / apart.rowsAnHour,
-          100 * fused.inputTokens / apart.inputTokens,
-          100 * fused.bill / apart.bill);
+          first.rowsAnHour / apart.rowsAnHour,
+          100 * first.inputTokens / apart.inputTokens,
+          100 * first.bill / apart.bill);
     }
   }
 
