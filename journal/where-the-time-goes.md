@@ -5,3 +5,79 @@ On one machine all nodes share the cores, the disk and one MinIO, so no machine 
 
 1. How far is the main job at full size from its limit, in which phase, and what do the machines wait for?
 2. What gives way first when 1,000 analysts, 300 scans and a feed run beside it, and does MinIO in sets of four drives serve more than one set of sixteen did?
+
+## The machines and the method
+104 virtual machines with 268 AMD EPYC cores in all, 2 ms apart at the least. 80 workers had 2 cores and `--memory 5g` each, three coordinators 4 cores, the four gateways 8, 8, 4 and 4, and the client 8.
+MinIO had 16 machines of 4 cores, in four sets of four drives. The hosts took 8% of the workers' time, and traffic went through tunnels that use the machines' own cores. Each figure is one run.
+
+The table had 2 billion tickets, of which the job's 40 million have whole texts. That is the job's full size, but a fifth of the target's table. The quota was 60,756 requests a second, over four unequal gateways.
+
+`scripts/sample-machine` noted each machine's counters every second, and `scripts/where-time-goes` made the tables below from them.
+
+## The job alone, at 37a230fa
+**It took 485.1 s, and the limit is 460.9 s,** so 1.05 times the limit. The limit is its 28,003,545 distinct inputs over the quota. No hardware limit comes near: those calls need about 1,000 s of one core, which is 6 s of these workers.
+All 40 million rows were right, at 297 million rows an hour, and no gateway's limit was passed.
+
+| Seconds until a worker's | Half of them | 90% | The last | The tail | Why that one was last |
+|---|---|---|---|---|---|
+| First request | 4 | 4 | 5 | 1 | It was 78% busy, against a mean of 40% |
+| Usual rate of requests | 6 | 8 | 11 | 3 | The same worker, 87% busy, with 1.25 times the mean requests |
+| Last first try | 477 | 480 | 481 | 1 | More work: 1.48 times the mean requests |
+| Last reply | 478 | 481 | 483 | 2 | The same worker |
+| Last file of the result | 484 | 484 | 484 | 0 | All waited for that reply, and then wrote together |
+
+A typical request took between 0.3 and 0.5 s. 99% took under 2 s, and the gateways held the rest for 10 to 60 s, as they were set to. 21,402 were hedged, so the job's end did not wait for those.
+
+| The first 480 s | Computing | Kernel and network | Waiting for the disk | Taken by the host | Idle | The busiest machine |
+|---|---|---|---|---|---|---|
+| 80 workers | 12.5% | 19.4% | 0.0% | 8.2% | 59.9% | 80% busy |
+| 3 coordinators | 8.0% | 5.2% | 0.0% | 2.2% | 84.5% | 33% |
+| 16 machines of the store | 2.9% | 7.5% | 0.6% | 7.5% | 81.5% | 51% |
+| 4 gateways | 18.1% | 26.0% | 0.0% | 8.8% | 47.1% | 61% |
+
+Idle workers waited for permits: the gateways saw 97.5% of the quota in the steady state. The 24 s above the limit are these:
+
+| Seconds | Cause |
+|---|---|
+| 12 | The steady state's 2.5%. The gateway that is bound by tokens used 94.4%, and the others 97.3% to 98.2% |
+| 4.5 | The start: no request for 3 s, and 95% of the rate after 9 |
+| 7.5 | The end: the rate falls from second 476 to 482, as owners run dry one after another. The commit comes 3 s later |
+
+So the job alone is near its limit, and what is left to gain is machines. The workers spent 64 cores on it, of which the nodes had 24 and the tunnels 12. The thread for calls took 238 µs a call, against 36 in `bench calls`.
+We put that down to 80 askers and 80 owners exchanging small frames, but did not profile it. The busiest owner sent 4.4 times the requests of the least busy.
+
+## The working night
+The same job ran beside 1,000 analysts, 300 scans, a feed and a job with a deadline, on workers with empty caches. One worker was slowed at about second 165, and an owner was killed at 215, the leader at 275 and a gateway at 345.
+
+### Before the changes to the store's requests, at 37a230fa
+**It failed at second 353,** when the benchmark repeated its `SUBMIT JOB` after the leader's death and that commit timed out. So no row was checked.
+
+| Before the leader's death | |
+|---|---|
+| Quota used | 91% to 97% |
+| Analysts, in each 10 s | p50 2.5 to 7 s, p99 8 to 21 s |
+| Workers; coordinators; the store | 55% to 60% busy; 60%; 50% |
+| Requests to the store | 1,500 a second: 1,000 for data, and 130 for tables' metadata |
+| Cores that the scans got | 13 of 160 |
+| The first batch of the job with a deadline | After 120 s |
+
+- **Sets of four drives ended the store's collapse.** The earlier attempts, on one set of sixteen, had its cores full and got a commit every 2 to 22 s. They also had five times the rows, so this is no controlled comparison.
+- **The analysts waited while cores were idle.** A quarter to a third of each coordinator's samples were in `Ledgers.grant`, which walked all owners' accounts for each owner's report. In one dump, 62 of a coordinator's sessions waited for a read of the catalog.
+- **The leader also ran the job, and its death cost about 40 s of quota.** Only 11.3 million of about 22 million finished rows were in durable pieces. The rest were replayed from stored answers all at once, with workers up to 93% busy and the quota half idle.
+
+### After them, at 2b32fb5e
+This had the shared cache, the answers' manifest, commits through the leader and about 37 owners in place of 80. **It collapsed after the first kill,** and was stopped at second 740 with the job at 96%.
+
+| Before the first kill | |
+|---|---|
+| Quota used | 87% to 95% |
+| Analysts, in each 10 s | p50 1.8 to 2.7 s, p99 5.3 to 11.7 s, apart from one stall of 25 s while logs were being copied |
+| Requests to the store | About 600 a second |
+| The first batch | After 35 s |
+
+- **Fewer owners lost quota.** Each was 64% to 90% busy, and its thread for calls waited for a core as long as it ran, while the other workers were half idle.
+- **A new owner read its answers page by page.** One made 200 reads of 35 kB a second for 400 s, and sent almost no request. Its backlog outlived its ownership. On one machine a read takes a millisecond, so no local test had shown it.
+- **Small queries waited behind it,** up to 1,100 at a time and for up to 400 s.
+- **The leader then took loading owners for slow ones.** It left out 22 healthy workers, one every 9 s. Each one's shards went to another, which loaded and was left out in turn.
+
+Three changes that each passed on one machine made this loop together. Only the cluster showed it.
