@@ -3,6 +3,7 @@ package dev.lanternfish.store;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +40,20 @@ public final class Deletions {
   /** Deletes what the store allows, and then throws its first refusal. An outage ends it sooner. */
   public static void run(ObjectStore store, Keys keys) {
     run(store, keys, _ -> {});
+  }
+
+  /** The same for some of the objects whose keys start with a prefix. */
+  public static void under(ObjectStore store, String prefix, Predicate<ObjectStore.Listed> which) {
+    run(
+        store,
+        delete ->
+            store.forEachListed(
+                prefix,
+                object -> {
+                  if (which.test(object)) {
+                    delete.accept(object.key());
+                  }
+                }));
   }
 
   /**

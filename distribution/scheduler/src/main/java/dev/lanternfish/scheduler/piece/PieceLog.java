@@ -116,7 +116,7 @@ public final class PieceLog {
     segments = linked;
     add(added);
     try {
-      replaced.forEach(store::delete);
+      store.deleteAll(List.copyOf(replaced));
     } catch (StoreException e) {
       LOG.debug("Left merged segments to the collector: {}", e.getMessage());
     }

@@ -4,6 +4,7 @@ import com.google.common.collect.HashMultiset;
 import com.google.common.collect.Multiset;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.Deletions;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.util.Collection;
@@ -18,7 +19,6 @@ import java.util.function.LongConsumer;
  * namespace, on this node's disk alone, until it stops asking.
  */
 final class Retirements {
-  private static final int DELETES_AT_ONCE = 32;
 
   private final ObjectStore store;
   private final Set<Long> retired = ConcurrentHashMap.newKeySet();
@@ -41,7 +41,7 @@ final class Retirements {
   static void eraseFiles(ObjectStore store, long namespace) {
     for (String prefix :
         List.of(CacheNamespace.runPrefix(namespace), CacheNamespace.prefix(namespace))) {
-      Concurrently.forEach(store.list(prefix), DELETES_AT_ONCE, file -> store.delete(file.key()));
+      Deletions.under(store, prefix, _ -> true);
     }
     store.discardUploads(CacheNamespace.runPrefix(namespace), AnswerFiles::isOurs);
   }

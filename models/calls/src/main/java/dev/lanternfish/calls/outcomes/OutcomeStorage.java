@@ -11,6 +11,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
+import dev.lanternfish.store.Deletions;
 import dev.lanternfish.store.InsistentReader;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
@@ -22,6 +23,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -109,9 +111,13 @@ public final class OutcomeStorage {
    * it. A home that was lost may have written more than it reported.
    */
   static void delete(ObjectStore store, OutcomeSeries series) {
-    for (int file = 0; file < series.files() || store.stat(series.key(file)).isPresent(); file++) {
-      store.delete(checked(series.key(file)));
-    }
+    store.deleteAll(
+        IntStream.iterate(
+                0,
+                file -> file < series.files() || store.stat(series.key(file)).isPresent(),
+                file -> file + 1)
+            .mapToObj(file -> checked(series.key(file)))
+            .toList());
   }
 
   void deleteAbandoned() {
@@ -132,9 +138,7 @@ public final class OutcomeStorage {
 
   private static void delete(
       ObjectStore store, String prefix, Predicate<ObjectStore.Listed> which) {
-    store.list(prefix).stream()
-        .filter(file -> KEY.matcher(file.key()).matches() && which.test(file))
-        .forEach(file -> store.delete(file.key()));
+    Deletions.under(store, prefix, file -> KEY.matcher(file.key()).matches() && which.test(file));
   }
 
   private CompletableFuture<Void> writeHere(Content content) {

@@ -11,6 +11,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLog;
+import dev.lanternfish.store.Deletions;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.Catalog;
@@ -95,7 +96,7 @@ public final class ViewFiles {
   /** What it cannot delete now is collected later. */
   void unstage(String statement) {
     try {
-      store.list(ROOT + statement + "/").forEach(file -> store.delete(file.key()));
+      Deletions.under(store, ROOT + statement + "/", _ -> true);
     } catch (SqlException e) {
       LOG.warn("Left the staged rows of statement {} for later: {}", statement, e.getMessage());
     }

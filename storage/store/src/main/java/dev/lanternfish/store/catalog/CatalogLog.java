@@ -294,15 +294,13 @@ final class CatalogLog {
   void deleteUpTo(long floor, long firstOfFormat) {
     List<Long> blanks =
         Stream.of(1L, firstOfFormat).filter(number -> number > 0 && number <= floor).toList();
-    Deletions.run(
+    Deletions.under(
         store,
-        delete ->
-            store.forEachListed(
-                ENTRIES,
-                file ->
-                    numberOf(ENTRIES, file)
-                        .filter(number -> number <= floor && !blanks.contains(number))
-                        .ifPresent(_ -> delete.accept(file.key()))));
+        ENTRIES,
+        file ->
+            numberOf(ENTRIES, file)
+                .filter(number -> number <= floor && !blanks.contains(number))
+                .isPresent());
     spares.deleteUpTo(floor);
     // Also one that is gone, as after an overwrite that was cut off.
     for (long number : blanks) {
