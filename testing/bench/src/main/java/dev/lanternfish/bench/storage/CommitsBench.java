@@ -19,15 +19,12 @@ import dev.lanternfish.server.NodeConfig;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BooleanSupplier;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -72,16 +69,9 @@ public final class CommitsBench implements Callable<Integer> {
   @Option(names = "--kill-leader", description = "After a third of the time.")
   boolean killLeader;
 
-  @Option(names = "--lib", description = "The jars of another build, for the nodes to run.")
-  @Nullable Path lib;
-
   @Override
   public Integer call() throws Exception {
-    Map<String, String> environment = new HashMap<>(StoreNodes.ENVIRONMENT);
-    if (lib != null) {
-      environment.put("CLASSPATH", lib.toAbsolutePath() + "/*");
-    }
-    try (var scratch = new ScratchCluster(environment);
+    try (var scratch = new ScratchCluster(StoreNodes.ENVIRONMENT);
         var server =
             new StoreNodes(minio, scratch.dir().resolve("minio"), "127.0.0.1", storeNodes)) {
       NodeConfig.Store near = server.start();
