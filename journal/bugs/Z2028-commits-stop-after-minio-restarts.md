@@ -17,4 +17,8 @@ The finder's script still shows it: 114 s, in which ten inserts failed with 5803
 The next commit must learn whether that write landed, and MinIO does not say until the lock is gone. Writing several keys at once locks them all.
 What is left is a consensus protocol over several keys that are written one after another, which would replace the catalog's log and add round trips to every commit. It was not built.
 
+**No layout of keys avoids it while a read takes one round trip.** Such a read asks for all its keys at once, so a node that dies can leave every one of them locked. It must notice each acknowledged commit,
+so each commit must write one of those keys, and none can. A listing cannot stand in, since MinIO leaves out objects that it has. Reading a majority of keys one after another would escape that, at two round trips or more for every statement.
+This is reasoned, and was not tried. [Reads through the leader](../commits-through-the-leader.md) are fewer, but under load one is nearly always open.
+
 A commit that waited 150 s, and not 60, would pass the test and spare the errors. It would not shorten the stop, and would keep every statement that long on a store that is really gone.

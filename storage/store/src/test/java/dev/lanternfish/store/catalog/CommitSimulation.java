@@ -43,6 +43,7 @@ final class CommitSimulation {
           case "late-head" -> simulation.lateHead();
           case "late-member" -> simulation.lateMember();
           case "late-reader" -> simulation.lateReader();
+          case "late-entry" -> simulation.lateEntry();
           case "cut" -> simulation.cut();
           case "leader" -> simulation.lostLeader();
           default -> throw new IllegalArgumentException(arguments[0]);
@@ -276,6 +277,20 @@ final class CommitSimulation {
     var tool = new Catalog(cluster.store.disk);
     history.commit(tool, tool, 0, () -> false);
     var _ = time(leader, () -> history.read(leader.catalog()::snapshot));
+  }
+
+  /** A client looks for a dead coordinator's commit, whose entry the leader has yet to land. */
+  private void lateEntry() {
+    List<Node> nodes = startQuietly();
+    Node origin = nodes.getLast();
+    Node other = nodes.get(1);
+    nodes.getFirst().client.entryDelay = ofMillis(1900);
+    origin.process.start(() -> history.commit(origin, origin.catalog(), 0, () -> false));
+    world.runUntil(() -> false, ofMillis(1100));
+    origin.process.kill();
+    var _ = time(other, () -> history.lookAfterLoss(origin, other.catalog()));
+    world.runUntil(() -> false, ofSeconds(5));
+    var _ = time(other, () -> history.checkEnd(other.catalog().snapshot()));
   }
 
   /** One coordinator reaches only the store, while the others keep their leader busy. */

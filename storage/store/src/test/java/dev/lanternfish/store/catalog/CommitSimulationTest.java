@@ -40,7 +40,7 @@ class CommitSimulationTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"pruned", "late-head", "late-member", "late-reader"})
+  @ValueSource(strings = {"pruned", "late-head", "late-entry", "late-member", "late-reader"})
   void aCoincidenceThatSeedsRarelyReachFoolsNobody(String scenario) throws Exception {
     simulate(scenario, 1);
   }

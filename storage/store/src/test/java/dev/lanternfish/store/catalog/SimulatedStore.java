@@ -139,8 +139,9 @@ final class SimulatedStore {
     @Override
     public boolean putIfAbsent(String key, byte[] content) {
       if (entryDelay.isPositive()) {
-        process.sleep(entryDelay);
+        Duration delay = entryDelay;
         entryDelay = Duration.ZERO;
+        process.sleep(delay);
       }
       return write(
           () -> createIfAbsent(key, content),

@@ -1,0 +1,69 @@
+# Commits through the leader
+
+## The problem
+
+Coordinators raced for the log's next number, and each wrote its own snapshot of a table. With the store 200 ms away, ten writers on three coordinators made 1.4 commits a second, and 34 of 59 entries lost their race.
+Each try took seven round trips, and each read of the catalog two. On 64 machines a commit came every 2 to 22 s.
+
+## Options
+
+Only the last was built. [The store's page](../docs/internals/store.md#through-the-leader) has its steps.
+
+| Option | Why not |
+|---|---|
+| A consensus service, or PostgreSQL, for the catalog | A commit must survive the wiping of every node, so it must reach the store anyway |
+| The leader answers reads from memory, under a lease or with a majority | A lease fails on a suspended machine. A majority stops the last survivor, which cannot tell a cut from being alone |
+| Send commits as data, with the versions that they read | Commits are functions, at over 50 places, and check far more than versions |
+| Put small inserts' rows, and the audit, in the log | Other engines would read old data, and a record would cost three round trips where its own PUT costs one |
+| **The leader calls each commit's coordinator back, and writes one entry for all** | Chosen. Put-if-absent stays the only fence, so nothing has to be agreed about who leads |
+
+## What each part saves
+
+These are round trips, which `CommitSimulationTest` asserts or a relay's log showed. The parts were not timed one by one.
+
+| Part | Before | After |
+|---|---|---|
+| A read asks for both heads and the next entry together | 2 | 1 |
+| An Execute that came with its Parse uses that one's read | 2 reads | 1 |
+| A commit starts from the cached version, since winning proves that it was the newest | 2 | 0 |
+| The heads are read beside the entry's PUT | 4 for the entry and the heads | 3 |
+| Metadata files travel with the entry | up to 3 for each other coordinator | 0 |
+| The GETs beside an entry serve the waiting reads | an insert under a feed misses two entries: 12 | it misses one: 8 |
+
+Versions of the catalog now share their unchanged keys, in a persistent tree. Each change used to copy them all, several times.
+Jobs' progress and usage stayed in the log: they ride in entries that are written anyway.
+
+RESULTS
+
+## Decided while building
+
+- **A deputy.** The design had coordinators race while the leader is silent. But any coordinator can lead, so they all turn to the first other one by name, and no election is awaited.
+- **One offer gets one proposal.** Retries are new offers. So a late or reordered call can never replace an open proposal.
+- **A commit's function runs on the thread that offered it.** At first it ran on the handler's. That was allowed, but rare before, so a function that takes a lock which its caller holds would have begun to hang.
+- **Turns stayed.** A coordinator that is cut off from a busy leader never wins a race without them: with no pauses, the simulation's could not commit in a minute. The leader now pauses after 32 entries, and after two only beside a rival.
+- **A lost coordinator's last commit is settled through the leader.** Each statement's empty entry would else beat the leader, which first has a snapshot to write.
+- **An append that relies on another table's rows is not grouped,** since it would not see the appends to that table in the same entry.
+- **Reads of a directory stay direct,** as they are quicker than a message.
+
+## The simulation
+
+The catalog's code blocks, so the simulation gives its virtual threads a scheduler of its own, and runs one at a time on a simulated clock. A seed replays exactly.
+It has three coordinators and a tool, lost and late replies, torn objects, false 404s, heads that vanish or go back, full stores, pauses with and without the clock, one-way cuts, quarrels over who leads, and restarts.
+
+It found two bugs before any other test did:
+
+- A refusal that was made on the cached catalog was reported when its entry then failed. Now the failure is.
+- After 08007, a read could miss the commit, which then showed. That is [Z5390](bugs/Z5390-commit-in-doubt-shows-late.md).
+
+Seventeen mistakes were planted. Twenty or thirty seeds caught ten, such as a read from memory, a proposal forgotten at a timeout, and an unknown outcome taken for a failure. The run with a cut-off coordinator caught the removal of turns.
+Staged runs catch the other six, four of which the seeds had missed: no second GET of `head`, a read of one head alone, an acknowledgment after the first swap, a read that joins GETs which were already sent,
+a refusal on a read that began before the commit joined its offer, and a leader that does not settle.
+
+## What stands in the way
+
+An insert needs a read, its file, a snapshot, the entry and two heads, one after another: six round trips. Under a feed it also waits for the entry that is being written, which makes eight.
+An `UPDATE` or a merge rebases inside the entry, and adds one for everybody.
+
+- Writing the next snapshot during the previous entry's swaps would make an entry every three round trips. It was not built: reads could then use only the GETs beside an entry, and by count an insert would take nine.
+- The file's upload could start beside the read, which saves one when idle and none under a feed. It was not built.
+- The second head costs one, and is what [a distributed MinIO needs](two-heads.md).
