@@ -1,7 +1,7 @@
 # Z5390. A commit in doubt can show after a read has found it absent
 Status: fixed
 Found by: the simulation of commits, at seed 35
-Test: `CommitSimulationTest.everyHistoryIsSerialThroughFaultsAndALoneSurvivorGoesOn`, with `-DfirstSeed=35 -Dseeds=1`
+Test: `UndecidedTest.aCommitInDoubtIsInTheNextReadThoughTheStoreDeniesItsEntry`
 
 After 08007, a client's next read lacked its commit, and a later one had it. It takes a store that denies an entry which it has, as a distributed MinIO can, before any head names that entry.
 

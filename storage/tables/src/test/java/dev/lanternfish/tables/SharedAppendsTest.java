@@ -60,8 +60,13 @@ class SharedAppendsTest {
       nodes.add(new Node());
     }
     nodes.forEach(node -> node.warehouse.catalog.join(node));
+    on(0).tables.renewPin();
+    nodes.forEach(node -> node.warehouse.catalog.snapshot());
     on(0).create("", column("id", SqlType.BIGINT));
-    await().until(() -> nodes.stream().allMatch(node -> node.warehouse.catalog.cached().version() > 0));
+    long created = on(0).catalog.cached().version();
+    for (Node node : nodes) {
+      await().until(() -> node.warehouse.catalog.cached().version() == created);
+    }
   }
 
   private Warehouse on(int node) {
@@ -104,7 +109,7 @@ class SharedAppendsTest {
     beforeEntries.add(
         () -> outcomes.addAll(List.of(offerRow(1, 1), offer(2, other -> other.drop(T)))));
 
-    on(0).tables.renewPin();
+    on(0).tables.removePin();
 
     assertThat(TableEntry.find(outcomes.get(1).join(), T)).isEmpty();
     assertThatThrownBy(outcomes.get(0)::join).hasCauseInstanceOf(ConflictException.class);

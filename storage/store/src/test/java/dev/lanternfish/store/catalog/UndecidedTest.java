@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.UUID;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 /** Replies from the store that come late or never. */
@@ -51,6 +52,39 @@ class UndecidedTest {
         SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
     assertFails(catalog::snapshot, SqlState.IO_ERROR);
     assertFails(() -> catalog.commit(_ -> Change.NONE.put("n", 2)), SqlState.IO_ERROR);
+  }
+
+  @Test
+  void aCommitInDoubtIsInTheNextReadThoughTheStoreDeniesItsEntry() {
+    var store =
+        new InMemoryStore() {
+          boolean refusesSwaps;
+          int denials;
+
+          @Override
+          public boolean swap(String key, @Nullable Cell expected, String value) {
+            if (refusesSwaps) {
+              throw StoreException.refused(SqlState.DISK_FULL, "full", null);
+            }
+            return super.swap(key, expected, value);
+          }
+
+          @Override
+          public Optional<byte[]> get(String key) {
+            // Only the read that follows a refused put finds it.
+            boolean denied = key.equals(CatalogLog.entryKey(2)) && denials > 0 && denials-- != 2;
+            return denied ? Optional.empty() : super.get(key);
+          }
+        };
+    var own = new Catalog(store);
+    own.commit(_ -> Change.NONE.put("n", 1));
+    store.refusesSwaps = true;
+    assertFails(
+        () -> own.commit(_ -> Change.NONE.put("n", 2)), SqlState.TRANSACTION_RESOLUTION_UNKNOWN);
+    store.refusesSwaps = false;
+    store.denials = 3;
+
+    assertThat(own.snapshot().get("n", Integer.class)).contains(2);
   }
 
   @Test
