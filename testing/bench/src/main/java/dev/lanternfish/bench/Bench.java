@@ -1,5 +1,6 @@
 package dev.lanternfish.bench;
 
+import dev.lanternfish.bench.job.DataCacheBench;
 import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.clients.PostgresBench;
 import dev.lanternfish.bench.faults.CutWritesBench;
@@ -60,6 +61,7 @@ import picocli.CommandLine.Command;
       AttachmentsBench.class,
       StorageBench.class,
       StoreRequestsBench.class,
+      DataCacheBench.class,
       FeedBench.class,
       CommitsBench.class,
       AnswersBench.class,

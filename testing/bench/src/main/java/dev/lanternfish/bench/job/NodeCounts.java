@@ -16,6 +16,8 @@ public record NodeCounts(Map<Series, Double> growth) {
   static final String BYTES = "lanternfish_s3_bytes_total";
   static final String ERRORS = "lanternfish_s3_error_replies_total";
   static final String DATA_CACHE = "lanternfish_data_cache_bytes_total";
+  static final String BORROWED = "lanternfish_data_cache_borrowed_bytes_total";
+  static final String FALLBACKS = "lanternfish_data_cache_fallbacks_total";
   static final String CACHES = "cache_gets_total";
 
   public record Series(String metric, Map<String, String> labels) {
@@ -45,6 +47,10 @@ public record NodeCounts(Map<Series, Double> growth) {
 
   public long bytes(String traffic) {
     return sum(BYTES, series -> series.traffic().equals(traffic));
+  }
+
+  long borrowedBytes() {
+    return sum(BORROWED, _ -> true);
   }
 
   long megabytes() {
@@ -99,6 +105,7 @@ public record NodeCounts(Map<Series, Double> growth) {
     }
     return rates.entrySet().stream()
         .map(rate -> rate.getKey() + " " + rate.getValue())
-        .collect(joining(", "));
+        .collect(joining(", "))
+        + "; %,d MB from files' homes, and %,d reads without them".formatted(borrowedBytes() / 1_000_000, sum(FALLBACKS, _ -> true));
   }
 }

@@ -29,7 +29,7 @@ import java.util.regex.Pattern;
 final class NodeWatch implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(2);
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
-  private static final Pattern SAMPLE = Pattern.compile("(\\w+_total)\\{(.*)} (\\S+)");
+  private static final Pattern SAMPLE = Pattern.compile("(\\w+_total)\\{?(.*?)}? (\\S+)");
   private static final Pattern LABEL = Pattern.compile("(\\w+)=\"([^\"]*)\"");
 
   private final HttpClient http =

@@ -4,6 +4,7 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.collect.MoreCollectors.onlyElement;
 
+import java.util.HashMap;
 import com.google.common.collect.HashMultiset;
 import dev.lanternfish.bench.faults.StoreNodes;
 import dev.lanternfish.bench.session.RetryingSession;
@@ -190,6 +191,14 @@ final class Rig implements AutoCloseable {
 
   LocalCluster cluster() {
     return scratch.cluster();
+  }
+
+  /** Starts all nodes again, each with a cache of this size for the tables of its own MinIO. */
+  void restartWithDataDisk(String size) throws IOException, InterruptedException {
+    Map<String, String> environment = new HashMap<>(StoreNodes.ENVIRONMENT);
+    environment.put("LANTERNFISH_DATA_DISK", size);
+    cluster().down();
+    new LocalCluster(scratch.dir(), environment).up();
   }
 
   /** Runs the job as one plain statement, from the client's sending it to its commit. */
