@@ -190,7 +190,7 @@ public final class Node implements AutoCloseable {
     if (sql == null) {
       if (dataCache != RangeCache.NONE) {
         CachePeers peers = own(new CachePeers(rpc, storage, dataCache));
-        // Without a cache it still relays for others, who cannot know that it has none.
+        // Without a cache it must still answer the others, who cannot know that it has none.
         if (config.dataDiskBytes() > 0) {
           cluster
               .membership()

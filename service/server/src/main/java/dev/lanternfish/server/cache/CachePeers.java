@@ -75,7 +75,7 @@ public final class CachePeers implements Rpc.Receiver, AutoCloseable {
         Thread.startVirtualThread(() -> cache.discard(key));
       }
       case BYTES -> client.onBytes(id, message);
-      case REFUSED -> client.onRefused(id);
+      case DECLINED, FAILED -> client.onEnded(id, kind);
     }
   }
 

@@ -22,8 +22,10 @@ final class Frames {
     DISCARD,
     /** From the home, with the next bytes. With none, it says that the home waits for the store. */
     BYTES,
-    /** From the home, which leaves the reader to ask the store. */
-    REFUSED
+    /** From the home, which lacks the bytes and would not keep them. The reader asks the store. */
+    DECLINED,
+    /** From the home, which cannot give the bytes. */
+    FAILED
   }
 
   /** The statement whose share of the store a fetch uses. */

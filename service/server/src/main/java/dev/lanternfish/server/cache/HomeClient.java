@@ -50,8 +50,8 @@ final class HomeClient implements SharedRanges.Homes {
     final Link link;
     final byte[] bytes;
 
-    /** Whether all the bytes came. */
-    final CompletableFuture<Boolean> ended = new CompletableFuture<>();
+    /** Gives {@link Kind#BYTES} once they have all come. */
+    final CompletableFuture<Kind> ended = new CompletableFuture<>();
 
     volatile long heardNanos = System.nanoTime();
     int received;
@@ -93,7 +93,11 @@ final class HomeClient implements SharedRanges.Homes {
         FALLBACKS.increment();
         return Optional.empty();
       }
-      given.addAll(ask(home, key, firstThatFit(wanted.subList(given.size(), wanted.size()))));
+      List<Slice> some = ask(home, key, firstThatFit(wanted.subList(given.size(), wanted.size())));
+      if (some.isEmpty()) {
+        return Optional.empty();
+      }
+      given.addAll(some);
     }
     return Optional.of(given);
   }
@@ -109,7 +113,7 @@ final class HomeClient implements SharedRanges.Homes {
     return wanted.subList(0, count);
   }
 
-  /** If the home fails, it is avoided and the list is empty. */
+  /** Empty if the home declines or fails. */
   private List<Slice> ask(Peer home, String key, List<Excerpt> wanted) {
     Frames.Asker asker =
         Requester.current()
@@ -123,8 +127,12 @@ final class HomeClient implements SharedRanges.Homes {
     replies.put(id, reply);
     try {
       Frames.send(link, Kind.READ, id, Unpooled.wrappedBuffer(request));
-      if (link.closed().isDone() || !await(reply)) {
+      Kind end = link.closed().isDone() ? Kind.FAILED : await(reply);
+      if (end == Kind.FAILED) {
+        FALLBACKS.increment();
         avoided.put(home, true);
+      }
+      if (end != Kind.BYTES) {
         return List.of();
       }
     } finally {
@@ -143,13 +151,13 @@ final class HomeClient implements SharedRanges.Homes {
     return cut;
   }
 
-  private boolean await(Reply reply) {
+  private Kind await(Reply reply) {
     long start = System.nanoTime();
     while (!reply.ended.isDone()) {
       long now = System.nanoTime();
       long left = reply.heardNanos + patienceNanos - now;
       if (left <= 0 || now - start > LONGEST_WAIT_NANOS) {
-        return false;
+        return Kind.FAILED;
       }
       var _ = Waits.until(reply.ended, left);
     }
@@ -176,21 +184,21 @@ final class HomeClient implements SharedRanges.Homes {
       reply.received += count;
       reply.heardNanos = System.nanoTime();
       if (reply.received == reply.bytes.length) {
-        reply.ended.complete(true);
+        reply.ended.complete(Kind.BYTES);
       }
     }
   }
 
-  void onRefused(long id) {
+  void onEnded(long id, Kind end) {
     if (replies.get(id) instanceof Reply reply) {
-      reply.ended.complete(false);
+      reply.ended.complete(end);
     }
   }
 
   void onClosed(Link link) {
     for (Reply reply : replies.values()) {
       if (reply.link == link) {
-        reply.ended.complete(false);
+        reply.ended.complete(Kind.FAILED);
       }
     }
   }

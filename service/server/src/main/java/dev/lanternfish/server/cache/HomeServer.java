@@ -2,6 +2,7 @@ package dev.lanternfish.server.cache;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.Requester;
@@ -131,23 +132,27 @@ final class HomeServer {
     }
 
     void run(byte[] json) {
-      boolean served = false;
+      Kind end = Kind.FAILED;
       try {
         Frames.Request request = Json.read(json, Frames.Request.class);
-        served = serve(request);
+        RangeFetch fetch = ranges.fetch(request.key(), request.wanted());
+        if (fetch.isInVain()) {
+          end = Kind.DECLINED;
+        } else if (serve(fetch, request.asker())) {
+          end = Kind.BYTES;
+        }
       } catch (RuntimeException | OutOfMemoryError | InterruptedException e) {
         // The reader asks the store, and so meets any failure that is not this node's own.
         LOG.debug("Did not serve table data to {}", id.link().peer(), e);
       } finally {
         open.remove(id);
-        if (!served) {
-          Frames.send(id.link(), Kind.REFUSED, id.number());
+        if (end != Kind.BYTES) {
+          Frames.send(id.link(), end, id.number());
         }
       }
     }
 
-    private boolean serve(Frames.Request request) throws InterruptedException {
-      RangeFetch fetch = ranges.fetch(request.key(), request.wanted());
+    private boolean serve(RangeFetch fetch, Frames.@Nullable Asker asker) throws InterruptedException {
       fetchingSinceNanos = System.nanoTime();
       fetching = fetch.needsStore();
       budget = fetching ? fetchedBudget : cachedBudget;
@@ -160,9 +165,7 @@ final class HomeServer {
           return false;
         }
         List<Slice> bytes =
-            request.asker() instanceof Frames.Asker asker
-                ? onBehalfOf(asker).call(fetch::bytes)
-                : fetch.bytes();
+asker == null ? fetch.bytes() : onBehalfOf(asker).call(fetch::bytes);
         fetching = false;
         return send(bytes);
       } finally {

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.derived;
 
+import dev.lanternfish.tables.io.Flights;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Bytes;
@@ -39,6 +40,7 @@ public final class IndexFiles {
   public record Provenance(long rows, Set<String> files) {}
 
   private final ObjectStore store;
+  private final Flights<String, Optional<ByteBuffer>> flights = new Flights<>();
   private final Cache<String, Codebook> codebooks =
       Caffeine.newBuilder()
           .maximumWeight(Runtime.getRuntime().maxMemory() / 32)
@@ -78,13 +80,13 @@ public final class IndexFiles {
         codes, DerivedFiles.companion(root, dataFile), file -> Codes.read(codebook, file));
   }
 
-  /** Readers share no request, since one that is stuck would hold up every statement. */
   private <T> Optional<T> cached(
       Cache<String, T> cache, String key, Function<ByteBuffer, T> parse) {
     return Optional.ofNullable(cache.getIfPresent(key))
         .or(
             () -> {
-              Optional<T> read = DerivedFiles.read(store, key).map(parse);
+              Optional<T> read =
+                  flights.share(key, () -> DerivedFiles.read(store, key)).map(ByteBuffer::duplicate).map(parse);
               read.ifPresent(value -> cache.put(key, value));
               return read;
             });

@@ -3,6 +3,8 @@ package dev.lanternfish.tables.io;
 import static java.nio.file.StandardOpenOption.CREATE_NEW;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import java.util.concurrent.ConcurrentMap;
+import com.google.common.cache.CacheBuilder;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.Policy;
@@ -90,10 +92,10 @@ public final class DiskCache implements RangeCache {
   private final Policy.Eviction<Range, Copy> size;
 
   /** Ranges that were turned away once, because the cache was full or they were borrowed. */
-  private final Cache<Range, Boolean> turnedAway;
+  private final ConcurrentMap<Range, Boolean> turnedAway;
 
   /** How many bytes of each part were fetched without the rest. */
-  private final Cache<Range, Long> missedOfParts;
+  private final ConcurrentMap<Range, Long> missedOfParts;
 
   private final Cache<String, Boolean> erased;
 
@@ -138,13 +140,17 @@ public final class DiskCache implements RangeCache {
             .build();
   }
 
-  /** Remembers something of as many ranges as the cache could hold. */
-  private static <V> Cache<Range, V> notes(long limitBytes) {
-    return Caffeine.newBuilder()
-        .executor(Runnable::run)
+  /**
+   * Remembers something of the latest ranges, as many as the cache could hold. Caffeine would hold
+   * on to some of a long scan's, which would then be written and evicted in every pass.
+   */
+  private static <V> ConcurrentMap<Range, V> notes(long limitBytes) {
+    return CacheBuilder.newBuilder()
+        .concurrencyLevel(1)
         .maximumWeight(limitBytes)
         .<Range, V>weigher((range, _) -> range.weight())
-        .build();
+        .build()
+        .asMap();
   }
 
   @Override
@@ -192,13 +198,18 @@ public final class DiskCache implements RangeCache {
     }
   }
 
-  /** A full cache takes a range at its second miss, so a scan larger than it writes little. */
   @Override
   public void put(String key, long position, Slice bytes) {
-    Range range = new Range(key, position, bytes.length());
-    if (hasRoomFor(range) || isRepeated(range)) {
-      write(range, bytes);
+    if (wouldTake(key, new ByteRange(position, bytes.length()))) {
+      write(new Range(key, position, bytes.length()), bytes);
     }
+  }
+
+  /** A full cache takes a range at its second miss, so a scan larger than it writes little. */
+  @Override
+  public boolean wouldTake(String key, ByteRange wanted) {
+    Range range = new Range(key, wanted);
+    return hasRoomFor(range) || isRepeated(range);
   }
 
   @Override
@@ -216,12 +227,12 @@ public final class DiskCache implements RangeCache {
   @Override
   public boolean isWorthWhole(String key, ByteRange part, long missedBytes) {
     Range range = new Range(key, part);
-    long missed = missedOfParts.asMap().merge(range, missedBytes, Long::sum);
+    long missed = missedOfParts.merge(range, missedBytes, Long::sum);
     boolean busy = missed > missedBytes && missed >= part.length() / EAGERNESS;
     if (missed < part.length() && !(busy && hasRoomFor(range))) {
       return false;
     }
-    missedOfParts.invalidate(range);
+    missedOfParts.remove(range);
     turnedAway.put(range, true);
     return true;
   }
@@ -233,7 +244,7 @@ public final class DiskCache implements RangeCache {
   }
 
   private boolean isRepeated(Range range) {
-    return range.weight() <= size.getMaximum() && turnedAway.asMap().put(range, true) != null;
+    return range.weight() <= size.getMaximum() && turnedAway.put(range, true) != null;
   }
 
   private void write(Range range, Slice bytes) {

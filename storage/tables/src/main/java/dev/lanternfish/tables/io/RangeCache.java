@@ -25,6 +25,11 @@ public interface RangeCache extends AutoCloseable {
         public void putIfRepeated(String key, long position, Slice bytes) {}
 
         @Override
+        public boolean wouldTake(String key, ByteRange range) {
+          return false;
+        }
+
+        @Override
         public boolean isWorthWhole(String key, ByteRange part, long missedBytes) {
           return false;
         }
@@ -49,6 +54,9 @@ public interface RangeCache extends AutoCloseable {
 
   /** Takes bytes that another node keeps too, if they were offered before. */
   void putIfRepeated(String key, long position, Slice bytes);
+
+  /** Whether it would keep a range that is put now. If not, this counts as the range's miss. */
+  boolean wouldTake(String key, ByteRange range);
 
   /** Notes that some bytes of a part were missed, and says whether to fetch and put all of it. */
   boolean isWorthWhole(String key, ByteRange part, long missedBytes);

@@ -69,6 +69,15 @@ public final class RangeFetch implements AutoCloseable {
     return !units.isEmpty();
   }
 
+  /** Whether all of it would come from the store and be kept by nobody, as if without a cache. */
+  public boolean isInVain() {
+    return units.keySet().containsAll(wanted)
+        && units.values().stream()
+            .distinct()
+            .noneMatch(
+                unit -> node.flights.has(new Unit(key, unit)) || node.cache.wouldTake(key, unit));
+  }
+
   /** About how much heap it takes. */
   public long heapBytes() {
     return spans().stream().mapToLong(span -> extent(span).length()).sum()

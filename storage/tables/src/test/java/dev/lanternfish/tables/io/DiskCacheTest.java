@@ -90,6 +90,41 @@ class DiskCacheTest {
   }
 
   @Test
+  void scansOfThreeTimesItsSizeKeepAThirdAndWriteNothing() {
+    IntStream.range(0, 30).forEach(this::read);
+    List<File> before = files();
+
+    for (int pass = 0; pass < 5; pass++) {
+      assertThat(IntStream.range(0, 30).filter(this::read).count()).isEqualTo(10);
+    }
+
+    assertThat(files()).containsExactlyInAnyOrderElementsOf(before);
+  }
+
+  @Test
+  void anyExcerptOfACopyIsCutFromIt() {
+    read(1);
+    Random random = new Random(1);
+    ByteRange part = new ByteRange(0, RANGE);
+    for (int i = 0; i < 200; i++) {
+      int from = random.nextInt(RANGE);
+      ByteRange range = new ByteRange(from, 1 + random.nextInt(RANGE - from));
+
+      assertThat(range.cutFrom(part, content(1)).equals(cache.get("file1", new Excerpt(range, part))))
+          .isTrue();
+    }
+  }
+
+  @Test
+  void whatAnotherNodeKeepsIsTakenOnlyTheSecondTime() {
+    cache.putIfRepeated("file1", 0, content(1));
+    assertThat(files()).isEmpty();
+
+    cache.putIfRepeated("file1", 0, content(1));
+    assertThat(read(1)).isTrue();
+  }
+
+  @Test
   void aFullCacheComesToHoldWhatIsReadOften() {
     IntStream.range(0, 10).forEach(this::read);
 
