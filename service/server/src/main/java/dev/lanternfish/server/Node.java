@@ -191,7 +191,7 @@ public final class Node implements AutoCloseable {
       if (dataCache != RangeCache.NONE) {
         CachePeers peers = own(new CachePeers(rpc, storage, dataCache));
         // Without a cache it must still answer the others, who cannot know that it has none.
-        if (config.dataDiskBytes() < 0) {
+        if (config.dataDiskBytes() > 0) {
           cluster
               .membership()
               .onChange(

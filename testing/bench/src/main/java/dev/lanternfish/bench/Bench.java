@@ -1,6 +1,5 @@
 package dev.lanternfish.bench;
 
-import dev.lanternfish.bench.job.DataCacheBench;
 import dev.lanternfish.bench.clients.ClientsBench;
 import dev.lanternfish.bench.clients.PostgresBench;
 import dev.lanternfish.bench.faults.CutWritesBench;
@@ -9,6 +8,7 @@ import dev.lanternfish.bench.job.AnalystsBench;
 import dev.lanternfish.bench.job.AttachmentsBench;
 import dev.lanternfish.bench.job.CallsBench;
 import dev.lanternfish.bench.job.CoordinatorBench;
+import dev.lanternfish.bench.job.DataCacheBench;
 import dev.lanternfish.bench.job.EmbeddingsBench;
 import dev.lanternfish.bench.job.EstimatesBench;
 import dev.lanternfish.bench.job.JobBench;

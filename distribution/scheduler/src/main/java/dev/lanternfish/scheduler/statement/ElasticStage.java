@@ -72,7 +72,7 @@ final class ElasticStage {
       throw new IllegalStateException("a task that has ended asked for a split");
     }
     awaitsTurn = false;
-    reader.fed &= stage.splits.hasSplitsFor(placement.node) && statement.workers.takesSplits(placement.node);
+    reader.fed &= !stage.splits.isEmpty() && statement.workers.takesSplits(placement.node);
     if (!reader.fed) {
       return null;
     }
@@ -136,7 +136,7 @@ final class ElasticStage {
     refusedNanos.values().removeIf(nanos -> System.nanoTime() - nanos > AFTER_REFUSAL.toNanos());
     busy.addAll(refusedNanos.keySet());
     return statement.workers.usable().stream()
-        .filter(peer -> !busy.contains(peer) && (stage.kind == Stage.Kind.SPARING || stage.splits.hasSplitsFor(peer)))
+        .filter(peer -> !busy.contains(peer))
         .limit(wanted)
         .toList();
   }

@@ -34,15 +34,12 @@ final class SplitQueue {
   private final ArrayDeque<SplitGroup> unlisted = new ArrayDeque<>();
   private Predicate<Split> isWanted = _ -> true;
 
-  private final boolean staysHome;
-
   /** Of those that are listed. */
   private int size;
 
   /** With one home, the splits keep their order for every reader. */
   SplitQueue(List<Split> splits, List<Peer> homes) {
     size = splits.size();
-    staysHome = homes.size() > 1;
     if (homes.size() == 1) {
       byHome.put(homes.getFirst().name(), new ArrayDeque<>(splits));
       return;
@@ -101,15 +98,9 @@ final class SplitQueue {
     return workers.stream().filter(chosen::contains).toList();
   }
 
-  /** Splits stay at their homes, unless they are read in order. */
-  boolean hasSplitsFor(Peer reader) {
-    return size > 0
-        && (!staysHome || (byHome.get(reader.name()) instanceof ArrayDeque<?> own && !own.isEmpty()));
-  }
-
   @Nullable Split poll(Peer reader) {
     checkState(dueGroup() == null, "the next splits have not been listed");
-    if (!hasSplitsFor(reader)) {
+    if (size == 0) {
       return null;
     }
     size--;

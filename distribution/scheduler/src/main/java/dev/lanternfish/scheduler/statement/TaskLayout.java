@@ -1,7 +1,5 @@
 package dev.lanternfish.scheduler.statement;
 
-import dev.lanternfish.tables.io.FileHomes;
-import java.util.function.Predicate;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.Fragment;
@@ -126,13 +124,6 @@ final class TaskLayout {
 
     List<Peer> nodes = new ArrayList<>(able);
     Collections.rotate(nodes, fragment.id());
-    SplitQueue queue = new SplitQueue(splits, able);
-    if (fragment.placement() == Fragment.Placement.SINGLE) {
-      queue = new SplitQueue(splits, nodes.subList(0, 1));
-    } else if (!splits.isEmpty()) {
-      nodes.removeIf(Predicate.not(queue::hasSplitsFor));
-      tasks = nodes.size();
-    }
     return new Stage(
         fragment,
         kind,
@@ -143,7 +134,7 @@ final class TaskLayout {
             splits.size(),
             splits),
         nodes.subList(0, kind == Stage.Kind.FIXED ? tasks : 1),
-        queue);
+        new SplitQueue(splits, able));
   }
 
   /** A search of embeddings has few rows, and as much work as many narrow ones. */
@@ -156,7 +147,7 @@ final class TaskLayout {
   /** It begins on one worker, and takes its splits in order. */
   private Stage sparingStage(Fragment fragment) {
     List<SplitGroup> groups = statement.splitGroups(fragment);
-    Peer first = groups.getFirst().splits().get().stream().findFirst().map(split -> new FileHomes<>(workers, Peer::name).of(split.file().uri())).orElse(workers.getFirst());
+    Peer first = workers.get(Math.floorMod(-fragment.id(), workers.size()));
     SplitQueue splits = SplitQueue.inOrder(groups, first);
     int tasks = tasks(fragment, splits.size());
     long memory = groups.stream().mapToLong(SplitGroup::memoryBytes).max().orElse(0);

@@ -2,7 +2,6 @@ package dev.lanternfish.server.cache;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.Requester;
@@ -24,6 +23,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -152,7 +152,8 @@ final class HomeServer {
       }
     }
 
-    private boolean serve(RangeFetch fetch, Frames.@Nullable Asker asker) throws InterruptedException {
+    private boolean serve(RangeFetch fetch, Frames.@Nullable Asker asker)
+        throws InterruptedException {
       fetchingSinceNanos = System.nanoTime();
       fetching = fetch.needsStore();
       budget = fetching ? fetchedBudget : cachedBudget;
@@ -164,8 +165,7 @@ final class HomeServer {
         if (stopped.isDone()) {
           return false;
         }
-        List<Slice> bytes =
-asker == null ? fetch.bytes() : onBehalfOf(asker).call(fetch::bytes);
+        List<Slice> bytes = asker == null ? fetch.bytes() : onBehalfOf(asker).call(fetch::bytes);
         fetching = false;
         return send(bytes);
       } finally {

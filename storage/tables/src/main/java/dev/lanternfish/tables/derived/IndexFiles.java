@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.derived;
 
-import dev.lanternfish.tables.io.Flights;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.primitives.Bytes;
@@ -12,6 +11,7 @@ import dev.lanternfish.expr.nearest.Codes;
 import dev.lanternfish.expr.nearest.UnitVectors;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.tables.io.CountedCaches;
+import dev.lanternfish.tables.io.Flights;
 import io.trino.spi.Page;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -86,7 +86,10 @@ public final class IndexFiles {
         .or(
             () -> {
               Optional<T> read =
-                  flights.share(key, () -> DerivedFiles.read(store, key)).map(ByteBuffer::duplicate).map(parse);
+                  flights
+                      .share(key, () -> DerivedFiles.read(store, key))
+                      .map(ByteBuffer::duplicate)
+                      .map(parse);
               read.ifPresent(value -> cache.put(key, value));
               return read;
             });

@@ -110,7 +110,8 @@ class DiskCacheTest {
       int from = random.nextInt(RANGE);
       ByteRange range = new ByteRange(from, 1 + random.nextInt(RANGE - from));
 
-      assertThat(range.cutFrom(part, content(1)).equals(cache.get("file1", new Excerpt(range, part))))
+      assertThat(
+              range.cutFrom(part, content(1)).equals(cache.get("file1", new Excerpt(range, part))))
           .isTrue();
     }
   }

@@ -104,8 +104,9 @@ public record NodeCounts(Map<Series, Double> growth) {
               });
     }
     return rates.entrySet().stream()
-        .map(rate -> rate.getKey() + " " + rate.getValue())
-        .collect(joining(", "))
-        + "; %,d MB from files' homes, and %,d reads without them".formatted(borrowedBytes() / 1_000_000, sum(FALLBACKS, _ -> true));
+            .map(rate -> rate.getKey() + " " + rate.getValue())
+            .collect(joining(", "))
+        + "; %,d MB from files' homes, and %,d reads without them"
+            .formatted(borrowedBytes() / 1_000_000, sum(FALLBACKS, _ -> true));
   }
 }

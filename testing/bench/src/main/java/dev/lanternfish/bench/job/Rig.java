@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 import static com.google.common.base.Preconditions.checkState;
 import static com.google.common.collect.MoreCollectors.onlyElement;
 
-import java.util.HashMap;
 import com.google.common.collect.HashMultiset;
 import dev.lanternfish.bench.faults.StoreNodes;
 import dev.lanternfish.bench.session.RetryingSession;
@@ -32,6 +31,7 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
