@@ -27,6 +27,11 @@ public interface Membership {
    */
   Optional<ShardAssignment> assignment(String gateway);
 
+  /** The number of owners of the gateway that has most. */
+  default int mostOwners() {
+    return 0;
+  }
+
   /** A pool as it is now. Empty if it has only ever had one gateway, or its model is dropped. */
   default Optional<Pool> pool(String id) {
     return Optional.empty();

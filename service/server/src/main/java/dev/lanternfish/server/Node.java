@@ -31,7 +31,7 @@ import dev.lanternfish.server.console.Console;
 import dev.lanternfish.server.console.GatewayCounters;
 import dev.lanternfish.server.console.GatewayHistory;
 import dev.lanternfish.server.http.HttpServer;
-import dev.lanternfish.server.warmup.WarmUp;
+import dev.lanternfish.server.warmup.WarmUpPlan;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.ObjectStores;
 import dev.lanternfish.store.Patience;
@@ -48,7 +48,6 @@ import dev.lanternfish.tables.outside.NodeEnvironment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -65,11 +64,6 @@ public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
   private static final Duration HAND_OVER_LIMIT = Duration.ofSeconds(5);
-
-  private static final Duration LONGEST_WARM_UP = Duration.ofSeconds(4);
-
-  /** Open requests, in the whole cluster. Even a cold worker keeps up with its share of fewer. */
-  private static final long CALLS_WORTH_WARMING_FOR = 1000;
 
   private final Closer services = Closer.create();
   private final NodeMetrics metrics = new NodeMetrics();
@@ -201,7 +195,12 @@ public final class Node implements AutoCloseable {
       MergeWorkers.serve(rpc, storage::merge);
       drain = this::drainWorker;
       join();
-      warmUpIfCallsFlow(directory.spill().resolve("warm-up"), storage.locationFiles());
+      new WarmUpPlan(
+              cluster.membership(),
+              calls::callsInFlight,
+              directory.spill().resolve("warm-up"),
+              storage.locationFiles())
+          .start();
     } else {
       Coordinator coordinator =
           own(new Coordinator(rpc, cluster, catalog, storage, new Scheduler(tasks), calls));
@@ -252,25 +251,6 @@ public final class Node implements AutoCloseable {
       throw new UncheckedIOException(e);
     }
     LOG.info("Stopped");
-  }
-
-  /**
-   * While calls flow, the leader gives a new worker no shards for 5 s, and then its full share at
-   * once. On an idle cluster nobody would gain by the wait.
-   */
-  private void warmUpIfCallsFlow(Path scratch, LocationFiles files) {
-    long open =
-        cluster.membership().loads().join().values().stream()
-            .mapToLong(NodeLoad::callsInFlight)
-            .sum();
-    if (open < CALLS_WORTH_WARMING_FOR) {
-      return;
-    }
-    try {
-      LOG.info("Warmed up with {} calls to a stub", WarmUp.run(scratch, files, LONGEST_WARM_UP));
-    } catch (IOException | RuntimeException e) {
-      LOG.warn("Could not warm up, so the first calls will be slow", e);
-    }
   }
 
   private CompletableFuture<Void> drainWorker() {

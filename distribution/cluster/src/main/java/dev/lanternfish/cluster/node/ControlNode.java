@@ -142,6 +142,14 @@ public final class ControlNode implements Cluster, Membership {
   }
 
   @Override
+  public int mostOwners() {
+    return follower.known().assignments().values().stream()
+        .mapToInt(assignment -> assignment.owners().size())
+        .max()
+        .orElse(0);
+  }
+
+  @Override
   public Optional<Pool> pool(String id) {
     return Optional.ofNullable(follower.known().view().pools().get(id));
   }

@@ -31,6 +31,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -38,7 +39,7 @@ import java.util.stream.IntStream;
  * JVM has compiled that code before real calls come. It shares nothing with the node: its store is
  * in memory, and its sockets are on the loopback address.
  */
-public final class WarmUp {
+final class WarmUp {
   /** The JVM's last tier compiles a method after some thousands of uses. */
   private static final int MOST_CALLS = 20_000;
 
@@ -78,8 +79,10 @@ public final class WarmUp {
    * Blocks for about so long at most, and returns how many calls were answered.
    *
    * @param scratch a folder for it alone, which it deletes
+   * @param wanted is asked now and then, and may end it early
    */
-  public static int run(Path scratch, LocationFiles files, Duration longest) throws IOException {
+  static int run(Path scratch, LocationFiles files, Duration longest, BooleanSupplier wanted)
+      throws IOException {
     long endNanos = System.nanoTime() + longest.toNanos();
     delete(scratch);
     var config =
@@ -93,7 +96,7 @@ public final class WarmUp {
         var stub = new StubGateway(transport);
         RpcServer rpc = RpcServer.start(transport, address);
         var calls = new CallService(rpc, new SoloCluster(rpc.self()), store, files, config)) {
-      return new WarmUp(calls, stub, endNanos).makeCalls();
+      return new WarmUp(calls, stub, endNanos).makeCalls(wanted);
     } finally {
       delete(scratch);
     }
@@ -105,9 +108,10 @@ public final class WarmUp {
     }
   }
 
-  private int makeCalls() {
+  private int makeCalls(BooleanSupplier wanted) {
     int answered = 0;
-    for (int first = 0; first < MOST_CALLS && endNanos - System.nanoTime() > 0; ) {
+    for (int first = 0;
+        first < MOST_CALLS && endNanos - System.nanoTime() > 0 && wanted.getAsBoolean(); ) {
       answered += runStatement(first);
       first += CALLS_PER_STATEMENT;
     }

@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.Metrics;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -17,7 +18,8 @@ class WarmUpTest {
   void everyCallIsAnsweredAndNothingIsLeft() throws IOException {
     Path scratch = directory.resolve("scratch");
 
-    int answered = WarmUp.run(scratch, LocationFiles.OF_THIS_NODE.get(), Duration.ofMinutes(5));
+    int answered =
+        WarmUp.run(scratch, LocationFiles.OF_THIS_NODE.get(), Duration.ofMinutes(5), () -> true);
 
     assertThat(answered).isEqualTo(20_000);
     assertThat(directory).isEmptyDirectory();
@@ -25,10 +27,26 @@ class WarmUpTest {
   }
 
   @Test
+  void itMakesWayForRealCalls() throws IOException {
+    var checks = new AtomicInteger();
+    int answered =
+        WarmUp.run(
+            directory.resolve("scratch"),
+            LocationFiles.OF_THIS_NODE.get(),
+            Duration.ofMinutes(5),
+            () -> checks.incrementAndGet() <= 2);
+
+    assertThat(answered).isEqualTo(500);
+  }
+
+  @Test
   void itEndsWhenItsTimeIsUp() throws IOException {
     assertThat(
             WarmUp.run(
-                directory.resolve("scratch"), LocationFiles.OF_THIS_NODE.get(), Duration.ZERO))
+                directory.resolve("scratch"),
+                LocationFiles.OF_THIS_NODE.get(),
+                Duration.ZERO,
+                () -> true))
         .isZero();
   }
 }
