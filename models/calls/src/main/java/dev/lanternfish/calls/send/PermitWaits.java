@@ -6,7 +6,8 @@ import dev.lanternfish.calls.spending.QuotaUse;
 
 /**
  * Measures a sender's use of its quota by time, which serves for every kind of limit: the quota is
- * in full use for as long as the sender waits for its next permit.
+ * in full use for as long as the sender waits for its next permit. A sender that catches up does not
+ * wait, so the use is at least what its requests have taken.
  */
 final class PermitWaits {
   /** The parts are averages over about this long. */
@@ -16,6 +17,7 @@ final class PermitWaits {
   private static final long HARMLESS_DELAY = MILLISECONDS.toNanos(40);
 
   private QuotaUse mean = QuotaUse.NONE;
+  private double taken;
   private long countedUntil;
   private boolean waiting;
   private long dueAt;
@@ -30,18 +32,34 @@ final class PermitWaits {
     this.dueAt = dueAt;
   }
 
+  /** A request has taken so many seconds of the sender's part of the quota. */
+  void sent(double seconds) {
+    taken += seconds * 1e9 / MEMORY_NANOS;
+  }
+
   void resumed(long now) {
-    mean = lately(now);
+    mean = byTime(now);
+    taken *= kept(now);
     countedUntil = now;
     waiting = false;
   }
 
   QuotaUse lately(long now) {
+    QuotaUse timed = byTime(now);
+    double used = Math.min(1, Math.max(timed.used(), taken * kept(now)));
+    return new QuotaUse(used, Math.min(timed.missed(), 1 - used));
+  }
+
+  private double kept(long now) {
+    return Math.exp(-(now - countedUntil) / MEMORY_NANOS);
+  }
+
+  private QuotaUse byTime(long now) {
     long passed = now - countedUntil;
     if (passed <= 0) {
       return mean;
     }
-    double kept = Math.exp(-passed / MEMORY_NANOS);
+    double kept = kept(now);
     double waited = waiting ? 1 - kept : 0;
     double late = (double) Math.clamp(now - dueAt - HARMLESS_DELAY, 0, passed) / passed;
     return new QuotaUse(

@@ -328,8 +328,10 @@ public final class Sender {
     open++;
     lastWasExclusive = request.isExclusive();
 
+    double seconds = request.load().share(quota) / part;
+    waits.sent(seconds);
     queue.charge(
-        source, request.load().share(quota) / part, request.calls() / (HeadStart.CALLS * part));
+        source, seconds, request.calls() / (HeadStart.CALLS * part));
     meters.sent(request.purpose());
     modelLimits.sent(model.remoteName(), now);
     new HttpAttempt(request, permit, worstCase, encoded.decoder(), observer, now)

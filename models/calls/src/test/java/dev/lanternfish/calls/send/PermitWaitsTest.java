@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.within;
 
 import dev.lanternfish.calls.spending.QuotaUse;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -31,5 +32,17 @@ class PermitWaitsTest {
     QuotaUse use = measure.lately(now);
     assertThat(use.used()).isCloseTo(used, within(0.03));
     assertThat(use.missed()).isCloseTo(missed, within(0.03));
+  }
+
+  @Test
+  void aSenderThatNeverWaitsHasUsedWhatItSent() {
+    var measure = new PermitWaits(0);
+    long now = 0;
+    for (; now < 20_000 * MILLISECOND; now += 20 * MILLISECOND) {
+      measure.resumed(now);
+      measure.sent(0.014);
+    }
+
+    assertThat(measure.lately(now).used()).isCloseTo(0.7, within(0.03));
   }
 }
