@@ -30,12 +30,18 @@ The second was that [nice 10](fair-shares.md#background-threads) was not low eno
 | Normal priority, slowed while the scans' own threads queue for a core | 78.6%, with the two changes below. But it stayed at its floor when the scans ran alone, at 1.1 to 1.6 million rows/s against 4.0. Why they still seemed to queue was not found |
 | **Normal priority, slowed while the thread for calls queues** | Chosen. It watches the thread that it protects, so it slows nothing when no calls are made |
 | Cores pinned to each local node | Not built. The cores of a slow or dead worker would idle, and the gateways need some too |
-| Pools that the leader assigns | Not built. On one full machine they would divide the same cores |
+| Pools that the leader assigns | Not built. They would idle the owners' cores whenever no calls are made. See [below](#leaving-a-crowded-worker) |
 
 The floor is a quarter of a node's cores, so that a busy neighbour cannot stop the scans. A job's drivers are never slowed, since they feed the calls.
 Only Linux counts a thread's waits. Elsewhere nothing is slowed, as nothing had a lower priority there before.
 
 Four more runs were to show each change alone. Their host was so busy that the sandbox's processors waited for 200 to 900 s in each, and they show nothing.
+
+## Leaving a crowded worker
+
+On 80 machines of two cores, 37 owners were 77% to 90% busy while the other workers were half idle. The owners' threads for calls waited for a core a quarter of the time or more, although scans had under a quarter of their cores. The floor does nothing there.
+So a worker at its floor says so in its tasks' reports, and each coordinator's large scans give it no more splits for 20 s. That makes two pools wherever owners are a minority and short of cores, and one everywhere else.
+If under 40% of the workers would be left, as when all share a machine, the scans stay. The price is that the others borrow the owners' cached files.
 
 ## Beside it
 

@@ -37,6 +37,7 @@ final class ElasticStage {
   private final ScheduledStatement statement;
   private final RemoteOutlet outlet;
   private final Breadth breadth;
+  private final boolean yieldsToCalls;
   private final Map<Placement, Reader> readers = new HashMap<>();
   private final Map<Peer, Long> refusedNanos = new HashMap<>();
 
@@ -56,6 +57,11 @@ final class ElasticStage {
     this.stage = stage;
     this.outlet = outlet;
     breadth = Breadth.ofStreamed(stage.fragment);
+    yieldsToCalls =
+        stage.kind == Stage.Kind.ELASTIC
+            && !statement.workload().job()
+            && !statement.callsModels()
+            && statement.splitRows() > Reserves.FEW_SCANNED_ROWS;
     awaitsTurn =
         statement.scanOrder.stream()
             .skip(EARLY_SCANS)
@@ -72,7 +78,7 @@ final class ElasticStage {
       throw new IllegalStateException("a task that has ended asked for a split");
     }
     awaitsTurn = false;
-    reader.fed &= !stage.splits.isEmpty() && statement.workers.takesSplits(placement.node);
+    reader.fed &= !stage.splits.isEmpty() && statement.workers.takesSplits(placement.node) && !toLeave().contains(placement.node);
     if (!reader.fed) {
       return null;
     }
@@ -91,6 +97,10 @@ final class ElasticStage {
     if (stage.kind == Stage.Kind.SPARING && outlet.isAwaited()) {
       allowedTasks = Math.min(allowedTasks + splitsReadInVain++, Short.MAX_VALUE);
     }
+  }
+
+  private Set<Peer> toLeave() {
+    return yieldsToCalls ? statement.scheduler.crowded.toLeave(statement.workers::usable) : Set.of();
   }
 
   boolean awaitsTurn() {
@@ -135,6 +145,7 @@ final class ElasticStage {
     }
     refusedNanos.values().removeIf(nanos -> System.nanoTime() - nanos > AFTER_REFUSAL.toNanos());
     busy.addAll(refusedNanos.keySet());
+    busy.addAll(toLeave());
     return statement.workers.usable().stream()
         .filter(peer -> !busy.contains(peer))
         .limit(wanted)

@@ -138,6 +138,9 @@ final class Placement {
             latest -> {
               report = latest;
               statement.processor.add(node, latest);
+              if (latest.use().crowded()) {
+                statement.scheduler.crowded.note(node);
+              }
               if (latest.ended()) {
                 statement.scheduler.placements.remove(id);
                 ended.complete(latest);

@@ -19,7 +19,7 @@ import java.util.function.Predicate;
 /** Decides which {@link Reserve} of memory a statement may draw on, once it is opened. */
 final class Reserves {
   private static final long FEW_CALLS = 2000;
-  private static final long FEW_SCANNED_ROWS = 2_000_000;
+  static final long FEW_SCANNED_ROWS = 2_000_000;
 
   /** A cursor's tasks end by themselves if its rows fit in the buffers on their way. */
   static final long FEW_RESULT_ROWS = 1000;

@@ -28,6 +28,7 @@ public final class Scheduler implements StatementRunner {
   private static final int LIGHT_LOAD = 4;
 
   final TaskHost host;
+  final CrowdedWorkers crowded = new CrowdedWorkers(System::nanoTime);
   final Map<Long, Placement> placements = new ConcurrentHashMap<>();
 
   final Set<Placement> preparing = ConcurrentHashMap.newKeySet();

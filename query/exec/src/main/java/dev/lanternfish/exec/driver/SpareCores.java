@@ -43,6 +43,10 @@ final class SpareCores {
     reviewedAt = now;
   }
 
+  boolean isLeast() {
+    return spare <= LEAST_PART * cores;
+  }
+
   /** Zero or less if a turn may start. */
   long nanosUntilTurn(long now) {
     return spare < cores ? paidUntil - now : 0;
