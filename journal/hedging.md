@@ -87,6 +87,8 @@ In one short night each, with [other changes](spare-cores.md), the median of `LI
 About one `LIMIT 100` in a night waited out a slow answer. A stall could use up all three of its site's allowances. An owner that had just been told to wait for older requests reported again before it had recounted, and so claimed the late allowance for young ones.
 And the allowance for the last few opened at 32 due requests, which a query of 100 hardly ever passes. The count is now dropped when the age rises, and the last allowance opens only for half as many requests as it holds. In the simulation, a query whose first 25 calls take 4 s had waited 40 s for its straggler.
 
+On an overloaded machine with 4 workers, one `LIMIT 100` then still took 34 s. By reading, calls that go round a late owner could take all of the LIMIT's slack. Its last four are now kept for old stragglers.
+
 ## `LIMIT 100` where 1% pass
 
 It takes about 10,000 calls, and the promise lets only the rows that are lacking, and the slack, be undecided at once. With 8 workers that is 164 at first and 64 at the end, or 30 s of round trips of a third of a second.

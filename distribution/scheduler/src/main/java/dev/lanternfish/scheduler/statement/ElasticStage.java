@@ -78,7 +78,10 @@ final class ElasticStage {
       throw new IllegalStateException("a task that has ended asked for a split");
     }
     awaitsTurn = false;
-    reader.fed &= !stage.splits.isEmpty() && statement.workers.takesSplits(placement.node) && !toLeave().contains(placement.node);
+    reader.fed &=
+        !stage.splits.isEmpty()
+            && statement.workers.takesSplits(placement.node)
+            && !toLeave().contains(placement.node);
     if (!reader.fed) {
       return null;
     }
@@ -100,7 +103,9 @@ final class ElasticStage {
   }
 
   private Set<Peer> toLeave() {
-    return yieldsToCalls ? statement.scheduler.crowded.toLeave(statement.workers::usable) : Set.of();
+    return yieldsToCalls
+        ? statement.scheduler.crowded.toLeave(statement.workers::usable)
+        : Set.of();
   }
 
   boolean awaitsTurn() {

@@ -11,7 +11,8 @@ import org.junit.jupiter.api.Test;
 class CrowdedWorkersTest {
   private final AtomicLong now = new AtomicLong();
   private final CrowdedWorkers crowded = new CrowdedWorkers(now::get);
-  private final List<Peer> workers = IntStream.range(0, 10).mapToObj(i -> new Peer("worker-" + i, i, "h", i)).toList();
+  private final List<Peer> workers =
+      IntStream.range(0, 10).mapToObj(i -> new Peer("worker-" + i, i, "h", i)).toList();
 
   @Test
   void scansLeaveCrowdedWorkersForAWhile() {

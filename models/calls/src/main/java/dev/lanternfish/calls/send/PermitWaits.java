@@ -6,8 +6,8 @@ import dev.lanternfish.calls.spending.QuotaUse;
 
 /**
  * Measures a sender's use of its quota by time, which serves for every kind of limit: the quota is
- * in full use for as long as the sender waits for its next permit. A sender that catches up does not
- * wait, so the use is at least what its requests have taken.
+ * in full use for as long as the sender waits for its next permit. A sender that catches up does
+ * not wait, so the use is at least what its requests have taken.
  */
 final class PermitWaits {
   /** The parts are averages over about this long. */

@@ -330,8 +330,7 @@ public final class Sender {
 
     double seconds = request.load().share(quota) / part;
     waits.sent(seconds);
-    queue.charge(
-        source, seconds, request.calls() / (HeadStart.CALLS * part));
+    queue.charge(source, seconds, request.calls() / (HeadStart.CALLS * part));
     meters.sent(request.purpose());
     modelLimits.sent(model.remoteName(), now);
     new HttpAttempt(request, permit, worstCase, encoded.decoder(), observer, now)

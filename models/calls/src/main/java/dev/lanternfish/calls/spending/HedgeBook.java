@@ -41,6 +41,10 @@ final class HedgeBook {
   private static final long LAST_FEW = 32;
 
   private static final long CALLS_PER_LAST_HEDGE = 20;
+
+  /** Of a LIMIT's slack, so much goes to nothing but the last few of the old stragglers. */
+  private static final long RESERVE = 4;
+
   private static final long SAMPLES_FOR_A_MEDIAN = 5;
   private static final long SAMPLES_FOR_A_SPREAD = 30;
 
@@ -103,9 +107,13 @@ final class HedgeBook {
 
   /** Returns how many of so many calls may leave a late owner. */
   int move(int wanted) {
-    int granted = Math.clamp(limit - moved - allowedInAll, 0, wanted);
+    int granted = Math.clamp(leftBeforeReserve(), 0, wanted);
     moved += granted;
     return granted;
+  }
+
+  private long leftBeforeReserve() {
+    return limit - Math.min(RESERVE, limit / 4) - moved - allowedInAll;
   }
 
   long moved() {
@@ -123,13 +131,19 @@ final class HedgeBook {
     long lateCap = share + (due <= Math.min(LAST_FEW, forLastFew / 2) ? forLastFew : 0);
     long before = allowedByShare.getOrDefault(holder, 0L);
     boolean late = toldToWaitLonger.remove(holder);
-    long room = late ? lateCap - allowedLate : earlyCap - (allowedInAll - allowedLate);
+    long room =
+        late
+            ? lateCap - allowedLate
+            : Math.min(earlyCap - (allowedInAll - allowedLate), leftBeforeReserve());
+    if (due > RESERVE) {
+      room = Math.min(room, leftBeforeReserve());
+    }
     long more =
         Math.max(0, Math.min(wanted - before, Math.min(room, limit - moved - allowedInAll)));
     allowedByShare.put(holder, before + more);
     allowedInAll += more;
     allowedLate += late ? more : 0;
-    boolean earlyUsedUp = allowedInAll - allowedLate >= earlyCap;
+    boolean earlyUsedUp = allowedInAll - allowedLate >= earlyCap || leftBeforeReserve() <= 0;
     boolean allUsedUp = allowedInAll + moved >= limit || (earlyUsedUp && allowedLate >= lateCap);
 
     boolean ample = calls >= LARGE_SITE_CALLS && allowedInAll < (losing ? earlyCap : earlyCap / 4);

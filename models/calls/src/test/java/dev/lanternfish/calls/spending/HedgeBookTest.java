@@ -11,7 +11,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class HedgeBookTest {
-  private final HedgeBook book = new HedgeBook(Long.MAX_VALUE);
+  private HedgeBook book = new HedgeBook(Long.MAX_VALUE);
   private long sent;
 
   @Test
@@ -54,6 +54,17 @@ class HedgeBookTest {
     assertThat(grant(1, 216, site(5000, 0, 0)).allowed()).isEqualTo(216);
 
     assertThat(grant(1, 219, site(5000, 0, 0)).allowed()).isEqualTo(219);
+  }
+
+  @Test
+  void aStragglerIsHedgedAfterALateOwnerAndAStallHaveHadAllThatTheyCanOfALimitsSlack() {
+    book = new HedgeBook(32);
+    assertThat(book.move(100)).isEqualTo(28);
+    for (int report = 0; report < 5; report++) {
+      assertThat(grant(1, 30, site(100, 0, 0)).allowed()).isZero();
+    }
+
+    assertThat(grant(1, 1, site(100, 0, 0)).allowed()).isEqualTo(1);
   }
 
   @Test
