@@ -8,13 +8,12 @@ import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.cost.Estimate;
 import dev.lanternfish.planner.cost.Estimator;
 import dev.lanternfish.planner.explain.CallReport;
-import dev.lanternfish.planner.explain.InputSample;
 import dev.lanternfish.planner.explain.PlanText;
 import dev.lanternfish.planner.explain.SiteEstimate;
+import dev.lanternfish.planner.explain.StoredShares;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalDouble;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -30,7 +29,7 @@ public final class PlannedQuery {
   /**
    * Better than {@link #sites}, since it reads samples, but too slow to make for every statement.
    */
-  private final Function<Function<InputSample, OptionalDouble>, CallReport> report;
+  private final Function<StoredShares, CallReport> report;
 
   private final Function<ProxySite.LookUp, List<ProxySite>> proxySites;
   private final List<Query> logical;
@@ -42,7 +41,7 @@ public final class PlannedQuery {
       DistributedPlan plan,
       PlanText text,
       List<SiteEstimate> sites,
-      Function<Function<InputSample, OptionalDouble>, CallReport> report,
+      Function<StoredShares, CallReport> report,
       Function<ProxySite.LookUp, List<ProxySite>> proxySites,
       List<Query> logical,
       BiFunction<Phase, Query, PlannedQuery> parts,
@@ -114,13 +113,13 @@ public final class PlannedQuery {
 
   /** For each call site, if no answer is stored. It reads samples of the tables. */
   public List<SiteEstimate> estimates() {
-    return report.apply(_ -> OptionalDouble.empty()).sites();
+    return report.apply(StoredShares.UNKNOWN).sites();
   }
 
   /**
    * @param storedShare says how much of a sample has its answers stored, if it can
    */
-  public List<String> explain(Function<InputSample, OptionalDouble> storedShare) {
+  public List<String> explain(StoredShares storedShare) {
     List<String> calls =
         text.showsRows() || sites.isEmpty()
             ? report.apply(storedShare).estimated()
@@ -144,7 +143,7 @@ public final class PlannedQuery {
   public PlannedQuery withUnstoredCalls(Map<Integer, Double> missing) {
     return missing.isEmpty()
         ? this
-        : withReport(_ -> report.apply(_ -> OptionalDouble.empty()).withUnstored(missing));
+        : withReport(_ -> report.apply(new StoredShares.Counted(missing)));
   }
 
   /** As {@link #pricedForShare}, for so many groups of its last aggregate. */
@@ -159,8 +158,7 @@ public final class PlannedQuery {
         : pricedForShare(groups / Math.max(1, sampling.get().of(aggregate).rows()));
   }
 
-  private PlannedQuery withReport(
-      Function<Function<InputSample, OptionalDouble>, CallReport> other) {
+  private PlannedQuery withReport(Function<StoredShares, CallReport> other) {
     return new PlannedQuery(plan, text, sites, other, proxySites, logical, parts, sampling, resume);
   }
 

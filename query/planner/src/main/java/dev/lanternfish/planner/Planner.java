@@ -25,9 +25,9 @@ import dev.lanternfish.planner.cost.StatisticsSource;
 import dev.lanternfish.planner.estimate.EstimateAdvice;
 import dev.lanternfish.planner.explain.CallEstimator;
 import dev.lanternfish.planner.explain.CallReport;
-import dev.lanternfish.planner.explain.InputSample;
 import dev.lanternfish.planner.explain.PlanText;
 import dev.lanternfish.planner.explain.SiteEstimate;
+import dev.lanternfish.planner.explain.StoredShares;
 import dev.lanternfish.planner.explain.UnstoppedSites;
 import dev.lanternfish.planner.keys.EarlierKeys;
 import dev.lanternfish.planner.keys.EarlierViewKeys;
@@ -43,7 +43,6 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -253,8 +252,7 @@ public final class Planner {
   }
 
   /** What EXPLAIN says of the calls. It reads samples of the tables. */
-  private CallReport report(
-      List<Query> logical, Pipeline pipeline, Function<InputSample, OptionalDouble> storedShare) {
+  private CallReport report(List<Query> logical, Pipeline pipeline, StoredShares storedShare) {
     Rel rel = logical.getLast().rel();
     var sampling = new Estimator(new SampledStatistics(environment, pipeline.context()));
     List<SiteEstimate> sites = CallEstimator.estimate(rel, sampling, storedShare);

@@ -19,6 +19,7 @@ import java.util.Set;
  * @param gatewaysDown those that did not work at some time, while others of their pool did
  * @param cachedTokens of the input, those that the provider read from its prompt cache
  * @param thinksUnasked whether output caps were raised for thoughts that a parameter can turn off
+ * @param boughtAnswers the values that its requests brought, of which one may bring many
  */
 public record CallStats(
     long calls,
@@ -34,7 +35,8 @@ public record CallStats(
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long shortenedRows,
     Set<String> gatewaysDown,
     @JsonInclude(JsonInclude.Include.NON_DEFAULT) long cachedTokens,
-    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean thinksUnasked) {
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean thinksUnasked,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long boughtAnswers) {
   public static final CallStats ZERO = new CallStats(0, 0, 0, 0, 0, 0, 0, 0);
 
   /** A stored record lacks the parts that are newer than it. */
@@ -65,7 +67,8 @@ public record CallStats(
         0,
         Set.of(),
         0,
-        false);
+        false,
+        0);
   }
 
   public CallStats withCached(long tokens) {
@@ -83,7 +86,8 @@ public record CallStats(
         shortenedRows,
         gatewaysDown,
         tokens,
-        thinksUnasked);
+        thinksUnasked,
+        boughtAnswers);
   }
 
   public CallStats plus(CallStats other) {
@@ -103,7 +107,8 @@ public record CallStats(
         shortenedRows + other.shortenedRows,
         Sets.union(gatewaysDown, other.gatewaysDown),
         cachedTokens + other.cachedTokens,
-        thinksUnasked || other.thinksUnasked);
+        thinksUnasked || other.thinksUnasked,
+        boughtAnswers + other.boughtAnswers);
   }
 
   /** Without the counts of rows that cost nothing. */
@@ -122,7 +127,8 @@ public record CallStats(
         0,
         gatewaysDown,
         cachedTokens,
-        thinksUnasked);
+        thinksUnasked,
+        boughtAnswers);
   }
 
   public CallStats minus(CallStats other) {
@@ -140,6 +146,7 @@ public record CallStats(
         shortenedRows - other.shortenedRows,
         Set.of(),
         cachedTokens - other.cachedTokens,
-        false);
+        false,
+        boughtAnswers - other.boughtAnswers);
   }
 }

@@ -481,6 +481,9 @@ final class Flight implements Pursuit {
     /** One row caused the request, and the others share it. */
     void deliver(Result result, Frame.Source source) {
       drop();
+      if (source == Frame.Source.PAID && result instanceof Result.Value) {
+        site.tally().boughtAnswer();
+      }
       while (!waiters.isEmpty()) {
         Waiter waiter = waiters.removeFirst();
         site.tally().answered(source);

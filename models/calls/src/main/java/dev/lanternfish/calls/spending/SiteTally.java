@@ -45,6 +45,7 @@ public final class SiteTally {
   private int packsCutTo;
   private long proxyAnswers;
   private long shortenedRows;
+  private long boughtAnswers;
   private final Set<String> gatewaysDown = new HashSet<>();
   private long[] answersByLatency = {};
   private long usualMillis;
@@ -83,6 +84,10 @@ public final class SiteTally {
 
   public void answeredByProxy(int rows) {
     proxyAnswers += rows;
+  }
+
+  public void boughtAnswer() {
+    boughtAnswers++;
   }
 
   public void shortened() {
@@ -269,7 +274,8 @@ public final class SiteTally {
             shortenedRows,
             gatewaysDown,
             cachedTokens,
-            thinks);
+            thinks,
+            boughtAnswers);
     return new Reports.Site(
         site.id(),
         site.model().name(),

@@ -21,10 +21,8 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /** Estimates each call site without making a call. */
@@ -32,23 +30,23 @@ public final class CallEstimator {
   private final Estimator estimator;
   private final Map<Integer, SiteEstimate> sites = new TreeMap<>();
 
-  private final Function<InputSample, OptionalDouble> storedShare;
+  private final StoredShares storedShare;
 
-  private CallEstimator(Estimator estimator, Function<InputSample, OptionalDouble> storedShare) {
+  private CallEstimator(Estimator estimator, StoredShares storedShare) {
     this.storedShare = storedShare;
     this.estimator = estimator;
   }
 
   /** The estimates in the order of the sites' ids. */
   public static List<SiteEstimate> estimate(Rel rel, Estimator estimator) {
-    return estimate(rel, estimator, _ -> OptionalDouble.empty());
+    return estimate(rel, estimator, StoredShares.UNKNOWN);
   }
 
   /**
    * @param storedShare says how much of a sample has its answers stored, if it can
    */
   public static List<SiteEstimate> estimate(
-      Rel rel, Estimator estimator, Function<InputSample, OptionalDouble> storedShare) {
+      Rel rel, Estimator estimator, StoredShares storedShare) {
     CallEstimator calls = new CallEstimator(estimator, storedShare);
     if (SharedQueries.nodes(rel).stream().anyMatch(Rel.Calls.class::isInstance)) {
       SharedQueries.relations(rel).forEach(each -> calls.visit(each, 1));
@@ -86,7 +84,14 @@ public final class CallEstimator {
     for (Rel.CallStep step : calls.steps()) {
       Map<Rel.CallValue, SiteEstimate> ofStep = new LinkedHashMap<>();
       for (Rel.CallValue call : step.calls()) {
-        ofStep.put(call, estimate(call, calls.input(), reaching));
+        SiteEstimate all = estimate(call, calls.input(), reaching);
+        // A site's count is that of all its copies.
+        boolean isCopy = sites.containsKey(call.site().id());
+        ofStep.put(
+            call,
+            storedShare.counted().get(call.site().id()) instanceof Double missing
+                ? all.withUnstored(isCopy ? 0 : missing)
+                : all);
       }
       countFusedTextsOnce(ofStep, estimator.of(calls.input()));
       ofStep.values().forEach(each -> sites.merge(each.site().id(), each, SiteEstimate::plus));
@@ -176,7 +181,7 @@ public final class CallEstimator {
           shared && share == 1 && !call.site().attachments() && !tally.examples().isEmpty();
       return known
           ? all.withStored(
-              storedShare.apply(
+              storedShare.of(
                   new InputSample(call.site(), Terms.types(call.arguments()), tally.examples())))
           : all;
     }

@@ -21,15 +21,6 @@ public record CallReport(List<SiteEstimate> sites, Map<Integer, String> notes, L
     return new CallReport(sites.stream().map(site -> site.forShare(share)).toList(), notes, hints);
   }
 
-  public CallReport withUnstored(Map<Integer, Double> missing) {
-    return new CallReport(
-        sites.stream()
-            .map(site -> site.withUnstored(missing.getOrDefault(site.site().id(), site.calls())))
-            .toList(),
-        notes,
-        hints);
-  }
-
   public List<String> estimated() {
     if (sites.isEmpty()) {
       return List.of("Model calls: none");

@@ -301,7 +301,9 @@ public final class Refresh implements Submitter, CarryOver {
   private long answersAdded() {
     CallStats spent = scope.tracked().progress().calls();
     long copied = view.asker() == null ? spent.cacheHits() : 0;
-    return Math.max(0, spent.calls() - spent.retries() - spent.hedges()) + copied;
+    // Batches count only as calls.
+    long firstTries = spent.calls() - spent.retries() - spent.hedges();
+    return Math.max(spent.boughtAnswers(), firstTries) + copied;
   }
 
   /** Makes these the view's files. It may have some of them already. */

@@ -358,13 +358,35 @@ class ReplacedViewsTest {
   }
 
   @Test
+  void answersAreKeptBesideFusedQuestionsAndConfidences() throws Exception {
+    sql.run(
+        "CREATE MODEL fused WITH (gateway = 'main', name = 'quill-small', fuse_questions = true, logprobs = true)");
+    String query =
+        "SELECT id, @ AS topic, ai_source(@), ai_confidence(@), ai_sentiment(body, model => 'fused'), ai_summarize(body, model => 'fused') FROM notes"
+            .replace("@", "ai_classify(body, ARRAY(SELECT name FROM topics), model => 'fused')");
+    sql.run(REPLACE + query + "; INSERT INTO topics VALUES ('c')");
+    assertThat(callsOf(KEEP + " EXCEPT WHERE id <= 5")).isEqualTo(5);
+    assertThat(
+            sql.rows(
+                "SELECT ai_source, count(*), count(ai_confidence) FROM v GROUP BY 1 ORDER BY 1"))
+        .containsExactly(List.of("fused", "5", "5"), List.of("kept", "35", "0"));
+    assertDropSays("125 paid answers");
+  }
+
+  private void assertDropSays(String notice) throws SQLException {
+    try (Statement drop = sql.connection().createStatement()) {
+      drop.execute("DROP MATERIALIZED VIEW v");
+      assertThat(drop.getWarnings().getMessage()).contains(notice);
+    }
+  }
+
+  @Test
   void aDropSaysHowManyAnswersGo() throws Exception {
     sql.run("SELECT ai_summarize(body) FROM notes WHERE id <= 10");
     sql.run(REPLACE + "SELECT ai_summarize(body) FROM notes");
     sql.run("INSERT INTO notes VALUES (41, 1, 'new'); " + REFRESH);
-    try (Statement drop = sql.connection().createStatement()) {
-      drop.execute("DROP MATERIALIZED VIEW v");
-      assertThat(drop.getWarnings().getMessage()).contains("41 paid answers");
-    }
+    assertDropSays("41 paid answers");
+    sql.run(REPLACE + "SELECT ai_embed(body) FROM notes");
+    assertDropSays("41 paid answers");
   }
 }
