@@ -32,7 +32,10 @@ class SharingTest extends CallsFixture {
     Stats bill = gateway.stats();
 
     assertThat(bill.arrivals).isEqualTo(300);
+    assertThat(first.boughtAnswers()).isEqualTo(300);
     assertThat(first)
+        .usingRecursiveComparison()
+        .ignoringFields("boughtAnswers")
         .isEqualTo(
             new CallStats(300, 0, 0, 900, 0, bill.inputTokens, bill.outputTokens, first.cost()));
     assertThat(first.cost()).isCloseTo(bill.bill, Offset.offset(1e-12));
