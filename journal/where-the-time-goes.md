@@ -81,3 +81,6 @@ This had the shared cache, the answers' manifest, commits through the leader and
 - **The leader then took loading owners for slow ones.** It left out 22 healthy workers, one every 9 s. Each one's shards went to another, which loaded and was left out in turn.
 
 Three changes that each passed on one machine made this loop together. Only the cluster showed it.
+
+## The second cluster's question
+3. With new owners that read their shards in bulk, small queries that go round a held look-up, and a leader that does not take loading for sickness, does the night end, with every row right, through the same four faults?
