@@ -28,7 +28,9 @@ A call that the late owner has is withdrawn, and not raced. If it was sent, its 
 - A statement with a budget never uses a substitute. With `max_model_calls = 0`, one would turn a free query into an error.
 - The simulation refuted my first bound, of one request for each distinct text plus the hedges. Two rows with one text can go to the owner and to its substitute, before either has an answer. They get one outcome, and a `LIMIT` counts rows, so its bound holds.
 - Sound owners waited for the slow one too, as the holder of their replicas: it answered just inside the timeout. A holder that has taken 200 ms is now passed over for 10 s.
-- Not built: a substitute for a single look-up that a loading owner holds for 2 s.
+- On 80 machines workers were found late 175 times with no fault, many of them new owners with cold JVMs. So a site whose other calls are hits now waits: it would only pay for what is stored.
+- I first left out look-ups that a prompt owner holds. On those machines a new owner fell minutes behind on its reads of stored answers, and queries sat at 99 rows of 100. The owner now says so after 2 s, and the asker takes the call back, which needs no hedge.
+  The owner does not decide that itself: only the asker sees whether the question is new. Otherwise every first query on cold workers would buy its stored answers again.
 
 ## Fewer owners, fewer messages
 Eight owners lose about a second of quota when one dies, so more buy little. Beyond eight there is now one for each 2,000 requests/s: 30 at 60,000, where there were 80.
@@ -52,6 +54,12 @@ I expected the fixed steps for each owner to be the cost. The larger part was ea
 
 **What stands in the way.** Each owner still takes a lease, reports and settles, which is 78 of the 169. Only one buyer for the whole query would remove those, and it would have to claim every key from its owner, or two queries would pay for one text.
 
+## A job's replay
+On 80 machines, the loss of a job's coordinator or of one owner made 11 to 18 million rows go through their stored answers at once, and the quota was half idle for over 80 s. Lost pieces now start in turn (`ReplayPace`).
+
+**What stands in the way.** That spreads the work, and does not remove it. A lost home voids every open piece, since any may have used an outcome that only it had. Each of 80 lanes holds a piece of 130,000 rows for two minutes,
+and a piece cannot be smaller than a split. Fewer lanes would cut that in proportion, but `Breadth` only ever doubles. A replica of each home's unsaved entries would spare the replay after a worker's loss altogether. Neither was built.
+
 ## Restarts
-A worker that joins a busy cluster makes up to 20,000 calls to a stub on its loopback address, within the 5 s in which it owns nothing anyway. Giving it a small share first would warm the real paths, but moves shards several times.
+A worker that joins a busy cluster makes up to 20,000 calls to a stub on its loopback address, beginning within the 5 s in which it owns nothing anyway. So does an idle worker once a quota is large, which benchmarks that start their clocks later do not count. Giving it a small share first would warm the real paths, but moves shards several times.
 With no homes to hand over, a draining worker would have left at once, so it now waits for its open requests. [Z2024](bugs/Z2024-hand-over-sends-open-calls-again.md) has the coordinator's part.

@@ -78,6 +78,9 @@ final class Flight implements Pursuit {
   /** What found that a site's call must be bought. */
   interface Check {
     void repeat();
+
+    /** Whether it waits for a look-up. */
+    boolean isSearching();
   }
 
   final Table table;
@@ -281,6 +284,10 @@ final class Flight implements Pursuit {
       drop();
       waiters.forEach(Waiter::giveBack);
       moveOn();
+    }
+
+    boolean isSearching() {
+      return state() == State.NEW && check.isSearching();
     }
 
     /** That of the latest ask. */

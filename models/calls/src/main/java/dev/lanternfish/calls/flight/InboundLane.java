@@ -45,6 +45,11 @@ final class InboundLane implements AskPage.Lane {
   /** An asker whose lanes have had no more asks than this has no long queue to top up. */
   private static final int FEW_ASKS = 32;
 
+  private static final long HOLD_CHECK_NANOS = MILLISECONDS.toNanos(500);
+
+  /** A look-up that is still under way at so many checks has taken 1.5 to 2 s. */
+  private static final int CHECKS_BEFORE_HELD = 4;
+
   /** The memory of a question that rows bring after the lane's first, charged while it has asks. */
   private static final class QuestionMemory {
     final long bytes;
@@ -99,6 +104,7 @@ final class InboundLane implements AskPage.Lane {
   private long asksInAll;
   private long lastAskedAt;
   private boolean hurried;
+  private boolean holdCheckDue;
 
   InboundLane(Frame.Open open, Reply link, Flight.Table flights, Loop loop, Flusher flusher) {
     this.flights = flights;
@@ -200,6 +206,26 @@ final class InboundLane implements AskPage.Lane {
     Ask ask = new Ask(askId, own.share(), OutcomeKey.of(key, prompt.question().size()));
     asks.put(askId, ask);
     ask.interest = PurchaseCheck.join(flight, own, prompt, ask, offer);
+    checkHoldsLater();
+  }
+
+  private void checkHoldsLater() {
+    if (!holdCheckDue && !asks.isEmpty() && Epoch.isCentral(epoch) && flights.stores) {
+      holdCheckDue = true;
+      loop.schedule(this::tellOfHolds, HOLD_CHECK_NANOS);
+    }
+  }
+
+  /** The asker of a small statement may rather have the call bought elsewhere than wait. */
+  private void tellOfHolds() {
+    holdCheckDue = false;
+    for (Ask ask : asks.values()) {
+      ask.checksSearching = ask.interest().isSearching() ? ask.checksSearching + 1 : 0;
+      if (ask.checksSearching >= CHECKS_BEFORE_HELD) {
+        send(new Frame.Held(id, ask.id));
+      }
+    }
+    checkHoldsLater();
   }
 
   /** Null if the asker makes the entries. */
@@ -339,6 +365,7 @@ final class InboundLane implements AskPage.Lane {
     private final QuestionMemory ownQuestion = questionMemory;
     private final OutcomeKey key;
     private boolean hasDeparted;
+    private int checksSearching;
 
     /** It has left its flight with a result, and waits for the table of outcomes. */
     private boolean entering;

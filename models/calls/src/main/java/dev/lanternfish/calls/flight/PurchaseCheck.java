@@ -34,6 +34,8 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
   /** As its look-up began, which may miss an answer that this one stores meanwhile. */
   private @Nullable Flight twin;
 
+  private boolean searching;
+
   private PurchaseCheck(Flight flight, OwnedSite site, Prompt prompt, @Nullable Result offer) {
     this.offer = offer;
     this.flight = flight;
@@ -68,6 +70,11 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
   @Override
   public void repeat() {
     lookUp(0);
+  }
+
+  @Override
+  public boolean isSearching() {
+    return searching;
   }
 
   @Override
@@ -122,6 +129,7 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
 
   @Override
   public void missed(RunNote.@Nullable Unjudged failed) {
+    searching = false;
     if (call.state() != Call.State.NEW) {
       return;
     }
@@ -183,6 +191,7 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
       flight.loop.execute(() -> missed(null));
       return;
     }
+    searching = true;
     twin = site.takesOthersAnswers() ? flight.table.twinOf(inCommon(), flight) : null;
     var search = new Search(site.answers(), flight.key(), call.prompt().question(), this);
     site.answers().searches.add(() -> site.searches().start(search), queued);

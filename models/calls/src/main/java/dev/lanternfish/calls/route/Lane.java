@@ -51,6 +51,9 @@ final class Lane implements PendingCall.Place {
     /** Its worker is late. This is repeated while that lasts. */
     void late(Lane lane);
 
+    /** Says whether to take back a call whose look-up its owner has held for seconds. */
+    boolean givesUpOnLookUp(PendingCall call, Lane lane);
+
     /** Its link has closed. */
     void lost(Lane lane);
   }
@@ -179,6 +182,7 @@ final class Lane implements PendingCall.Place {
       case Frame.Answered answered -> answered(answered);
       case Frame.Returned returned -> returned(returned);
       case Frame.Departed(int _, int count) -> departed(count);
+      case Frame.Held(int _, int callId) -> held(callId);
       case Frame.Lapsed _ -> client.lapsed(this);
       case Frame.Failed failed -> client.fail(failed.error());
     }
@@ -199,6 +203,12 @@ final class Lane implements PendingCall.Place {
       unsent.add(call);
     } else if (call != null) {
       client.returned(call);
+    }
+  }
+
+  private void held(int callId) {
+    if (sent.get(callId) instanceof PendingCall call && client.givesUpOnLookUp(call, this)) {
+      wire.send(new Frame.Recall(id, callId));
     }
   }
 

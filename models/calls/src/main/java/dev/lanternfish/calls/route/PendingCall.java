@@ -7,6 +7,7 @@ import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.net.Peer;
 import org.jspecify.annotations.Nullable;
 
 /** One row's wait for an answer. It keeps the text, in case another owner must be asked. */
@@ -38,6 +39,9 @@ abstract class PendingCall {
 
   /** Once an owner has given it back, it always takes its text along. */
   boolean returned;
+
+  /** The owner that held its look-up for too long, if any did. */
+  @Nullable Peer heldBy;
 
   PendingCall(KeyMaker keys, KeyMaker.Keys both, Texts.Text text) {
     this.keys = keys;

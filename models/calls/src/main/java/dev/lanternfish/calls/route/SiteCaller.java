@@ -90,6 +90,7 @@ final class SiteCaller implements Lane.Client {
 
   private final Runnable retry = this::retryUnrouted;
   private final Runnable review = this::reviewQueues;
+  private final HitRate hitRate = new HitRate();
   private final Supplier<Optional<Holdup>> holdup = queues::holdup;
   private final AtomicLong asked = new AtomicLong();
   private final AtomicLong paidAnswers = new AtomicLong();
@@ -131,6 +132,7 @@ final class SiteCaller implements Lane.Client {
                 statement,
                 site,
                 task.epoch(),
+                hitRate,
                 this)
             : null;
   }
@@ -273,6 +275,11 @@ final class SiteCaller implements Lane.Client {
   }
 
   @Override
+  public boolean givesUpOnLookUp(PendingCall call, Lane lane) {
+    return substitutes != null && substitutes.mayTakeHeld(call, lane.wire.owner(), asked.get());
+  }
+
+  @Override
   public void late(Lane lane) {
     if (substitutes != null) {
       substitutes.relieve(lane);
@@ -371,6 +378,7 @@ final class SiteCaller implements Lane.Client {
   public void departed(int more) {
     underWay.addAndGet(more);
     if (more > 0) {
+      hitRate.departed(more);
       endStall();
     }
   }
@@ -378,6 +386,7 @@ final class SiteCaller implements Lane.Client {
   @Override
   public void answered(PendingCall call, Frame.Answered frame) {
     endStall();
+    hitRate.answered(frame.source());
     if (call.seeksEarlierAnswer()) {
       call.foundEarlier(frame.result());
       route(call);

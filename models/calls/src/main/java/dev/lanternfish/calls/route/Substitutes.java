@@ -1,11 +1,16 @@
 package dev.lanternfish.calls.route;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.lanternfish.calls.outcomes.StatementOutcomes.Epoch;
 import dev.lanternfish.calls.spending.Accounts;
 import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.net.Peer;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -13,9 +18,10 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Takes one task's calls at one site round their late owners, to the workers that would own their
- * shards next. A substitute buys with its own permits, and neither looks up nor stores the answer,
- * so it waits for no other worker. The coordinator's table keeps each call to one outcome.
+ * Takes one task's calls at one site round owners that are late, or that hold their look-ups, to
+ * other owners. A site whose answers are mostly stored waits instead. A substitute buys with its
+ * own permits, and neither looks up nor stores the answer, so it waits for no other worker. The
+ * coordinator's table keeps each call to one outcome.
  *
  * <p>A call that the late owner already has may be bought there too, so it moves only as a hedge
  * that the coordinator has granted.
@@ -24,15 +30,25 @@ final class Substitutes {
   /** A statement that was wrongly taken for small must not go on paying for stored answers. */
   private static final int MOST_CALLS = 2000;
 
+  private static final int FEW_CALLS = 4;
+  private static final int SHARDS_TRIED = 64;
+
+  /** By then the other owners have told how their first look-ups ended. */
+  private static final long FIRST_LOOK_UPS_NANOS = MILLISECONDS.toNanos(150);
+
   private final OwnerLinks owners;
   private final Accounts accounts;
   private final Loop loop;
   private final StatementContext statement;
   private final CallSite site;
   private final long epoch;
+  private final HitRate hitRate;
   private final Lane.Client client;
   private final Map<Lane.Wire, Lane> lanes = new LinkedHashMap<>();
+  private final List<PendingCall> undecided = new ArrayList<>();
+  private boolean knowsHitRate;
   private int taken;
+  private int held;
   private boolean awaitsHedges;
 
   Substitutes(
@@ -42,7 +58,9 @@ final class Substitutes {
       StatementContext statement,
       CallSite site,
       long epoch,
+      HitRate hitRate,
       Lane.Client client) {
+    this.hitRate = hitRate;
     this.owners = owners;
     this.accounts = accounts;
     this.loop = loop;
@@ -65,11 +83,18 @@ final class Substitutes {
         && site.model().common() == null;
   }
 
-  /** Takes a call that no worker has, if its owner is late. */
+  /** Takes a call that no worker has, if its owner is late or has held it. */
   boolean tryTake(PendingCall call, OwnerLink owner) {
     owner.pulse.watch();
-    if (!owners.isLate(owner.owner()) || !(substituteFor(call) instanceof OwnerLink substitute)) {
+    if (call.heldBy == null && !(owners.isLate(owner.owner()) && hitRate.isLow())) {
       return false;
+    }
+    if (!(substituteFor(call) instanceof OwnerLink substitute)) {
+      return false;
+    }
+    if (call.heldBy == null && !knowsHitRate) {
+      awaitHitRate(call);
+      return true;
     }
     taken++;
     substitute.pulse.watch();
@@ -77,10 +102,56 @@ final class Substitutes {
     return true;
   }
 
+  private void awaitHitRate(PendingCall call) {
+    if (undecided.isEmpty()) {
+      loop.schedule(
+          () -> {
+            knowsHitRate = true;
+            undecided.forEach(client::route);
+            undecided.clear();
+          },
+          FIRST_LOOK_UPS_NANOS);
+    }
+    undecided.add(call);
+  }
+
+  /**
+   * Says whether a call whose look-up is held is to be taken once it is back. A held call may well
+   * have a stored answer, so no more are taken than were bought anyway. Only a site of a few calls
+   * goes without that evidence.
+   *
+   * @param asked the site's calls so far
+   */
+  boolean mayTakeHeld(PendingCall call, Peer holder, long asked) {
+    if (call.heldBy == null
+        && hitRate.isLow()
+        && (held < hitRate.misses() || asked <= FEW_CALLS)
+        && otherThan(holder, call) != null) {
+      held++;
+      call.heldBy = holder;
+    }
+    return call.heldBy != null && substituteFor(call) != null;
+  }
+
   private @Nullable OwnerLink substituteFor(PendingCall call) {
-    return call.offer != null || taken >= MOST_CALLS
-        ? null
-        : owners.substituteFor(site.model().pool(), call.key.shard());
+    return otherThan(call.heldBy, call);
+  }
+
+  /**
+   * An owner that is not late: that of the call's shard, or of the next that is not the holder's.
+   */
+  private @Nullable OwnerLink otherThan(@Nullable Peer holder, PendingCall call) {
+    if (call.offer != null || taken >= MOST_CALLS) {
+      return null;
+    }
+    for (int step = 0; step < SHARDS_TRIED; step++) {
+      int shard = (call.key.shard() + step) % ShardAssignment.SHARDS;
+      OwnerLink link = owners.substituteFor(site.model().pool(), shard);
+      if (link == null || !link.owner().equals(holder)) {
+        return link;
+      }
+    }
+    return null;
   }
 
   private Lane open(OwnerLink substitute) {
@@ -111,7 +182,7 @@ final class Substitutes {
   }
 
   private List<PendingCall> movable(Lane lane) {
-    return owners.isLate(lane.wire.owner())
+    return owners.isLate(lane.wire.owner()) && hitRate.isLow()
         ? lane.sent().stream()
             .filter(call -> substituteFor(call) != null)
             .limit(Math.max(0, MOST_CALLS - taken))

@@ -44,7 +44,9 @@ public sealed interface Frame {
 
   record Withdraw(int lane, int id) implements ToOwner {}
 
-  /** Wants the ask back, unless its request is at the gateway: its shard has moved. */
+  /**
+   * Wants the ask back, unless its request is at the gateway. Its shard has moved, or it is held.
+   */
   record Recall(int lane, int id) implements ToOwner {}
 
   /** Rows wait behind this ask, so it is worth hedging first. */
@@ -68,6 +70,9 @@ public sealed interface Frame {
 
   /** The statement's lease has ended at the owner, which has just given its asks back. */
   record Lapsed(int lane) implements ToLane {}
+
+  /** The ask's look-up has taken seconds, and goes on. This is repeated while it does. */
+  record Held(int lane, int id) implements ToLane {}
 
   record Pong() implements ToAsker {}
 

@@ -41,7 +41,8 @@ public final class Frames {
     DEPARTED,
     PONG,
     LAPSED,
-    OFFER
+    OFFER,
+    HELD
   }
 
   private static final Tag[] TAGS = Tag.values();
@@ -94,6 +95,7 @@ public final class Frames {
       case Frame.Hedge(int lane, int id) -> start(out, Tag.HEDGE, lane).writeInt(id);
       case Frame.Departed(int lane, int count) -> start(out, Tag.DEPARTED, lane).writeInt(count);
       case Frame.Lapsed(int lane) -> start(out, Tag.LAPSED, lane);
+      case Frame.Held(int lane, int id) -> start(out, Tag.HELD, lane).writeInt(id);
       case Frame.Pong() -> start(out, Tag.PONG, 0);
     }
   }
@@ -150,6 +152,7 @@ public final class Frames {
       case HEDGE -> new Frame.Hedge(lane, in.readInt());
       case DEPARTED -> new Frame.Departed(lane, in.readInt());
       case LAPSED -> new Frame.Lapsed(lane);
+      case HELD -> new Frame.Held(lane, in.readInt());
       case PONG -> new Frame.Pong();
     };
   }

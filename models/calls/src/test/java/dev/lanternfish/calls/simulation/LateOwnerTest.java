@@ -15,6 +15,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -129,6 +131,51 @@ class LateOwnerTest extends Simulated {
   }
 
   @Test
+  void aQueryWhoseAnswersAreStoredWaitsForALateOwner() {
+    query(rows("asked", 200)).finish();
+    World.Node victim = starve(0.5);
+    waitsOfQueries(8, _ -> {});
+    assertThat(isLate(victim)).isTrue();
+
+    assertThat(query(rows("asked", 200)).finish().assertRight().stats().calls()).isZero();
+    world.network.starved = Set.of();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100, 400})
+  void aNewQuestionDoesNotWaitForAnOwnerThatLoadsItsAnswers(int calls) {
+    world.workers.getFirst().disk.loadNanos = Timeline.nanos(8);
+    List<Run> queries =
+        IntStream.range(0, 1 + 40 / calls)
+            .mapToObj(
+                i -> query(rows("question " + i, calls)).with(run -> run.maxHedges = 0).start())
+            .toList();
+
+    assertThat(queries).allMatch(query -> query.finish().assertRight().seconds < 4);
+    assertThat(queries).anyMatch(query -> query.seconds > 1.5);
+    world.time.run(10);
+    assertThat(gateway.arrivals).hasSize(queries.size() * calls);
+  }
+
+  @Test
+  void aQueryWhoseAnswersAreStoredWaitsForAnOwnerThatLoadsThem() {
+    query(rows("asked", 200)).finish();
+    world.time.run(5);
+    List<World.Node> old = List.copyOf(world.workers);
+    for (int i = 0; i < 3; i++) {
+      world.addWorker();
+      world.workers.getLast().disk.loadNanos = Timeline.nanos(i == 0 ? 0 : 8);
+    }
+    old.forEach(world::kill);
+    world.time.run(2);
+
+    Run again = query(rows("asked", 200)).finish().assertRight();
+
+    assertThat(again.seconds).isGreaterThan(5);
+    assertThat(again.stats().calls()).isZero();
+  }
+
+  @Test
   void aSubstituteLeavesTheStoredAnswerAsItWas() {
     gateway.neverRepeats = true;
     List<String> texts = rows("asked", 200);
@@ -137,7 +184,8 @@ class LateOwnerTest extends Simulated {
     query(rows("other", 100)).keptOpen();
     world.time.run(4);
 
-    assertThat(query(texts).finish().stats().calls()).isBetween(1L, 50L);
+    List<String> mostlyNew = Stream.concat(rows("new", 1600).stream(), texts.stream()).toList();
+    assertThat(query(mostlyNew).finish().stats().calls()).isBetween(1601L, 1650L);
     world.network.starved = Set.of();
     world.time.run(4);
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.server.warmup;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.core.attachment.LocationFiles;
@@ -7,7 +8,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.BooleanSupplier;
 import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,7 +23,10 @@ public final class WarmUpPlan {
   /** While calls flow, the leader gives a new worker no shards for 5 s. */
   private static final Duration LONGEST_BEFORE_READY = Duration.ofSeconds(4);
 
-  private static final Duration LONGEST_WHILE_IDLE = Duration.ofSeconds(20);
+  private static final Duration LONGEST = Duration.ofSeconds(20);
+
+  /** It makes way once this worker has so many real requests open. */
+  private static final long OWN_CALLS = 100;
 
   /** Open requests, in the whole cluster. Even a cold worker keeps up with its share of fewer. */
   private static final long MANY_CALLS = 1000;
@@ -48,32 +51,34 @@ public final class WarmUpPlan {
   }
 
   /**
-   * For a worker that has just joined. If many calls flow, it blocks for the warm-up. Otherwise
-   * that waits for a large quota, and makes way for real calls.
+   * For a worker that has just joined. If many calls flow, it blocks for the first seconds of the
+   * warm-up. Otherwise that waits for a large quota.
    */
   public void start() {
     long open =
         membership.loads().join().values().stream().mapToLong(NodeLoad::callsInFlight).sum();
     if (open >= MANY_CALLS) {
-      run(LONGEST_BEFORE_READY, () -> true);
+      Uninterruptibles.joinUninterruptibly(begin(), LONGEST_BEFORE_READY);
     } else {
-      membership.onChange(_ -> startIfAQuotaIsLarge());
-      startIfAQuotaIsLarge();
+      membership.onChange(_ -> beginIfAQuotaIsLarge());
+      beginIfAQuotaIsLarge();
     }
   }
 
-  private void startIfAQuotaIsLarge() {
+  private void beginIfAQuotaIsLarge() {
     if (membership.mostOwners() >= OWNERS_OF_A_LARGE_QUOTA && begun.compareAndSet(false, true)) {
-      Thread.ofPlatform()
-          .name("warm-up")
-          .daemon()
-          .start(() -> run(LONGEST_WHILE_IDLE, () -> ownCalls.getAsLong() < MANY_CALLS / 10));
+      var _ = begin();
     }
   }
 
-  private void run(Duration longest, BooleanSupplier wanted) {
+  private Thread begin() {
+    return Thread.ofPlatform().name("warm-up").daemon().start(this::run);
+  }
+
+  private void run() {
     try {
-      LOG.info("Warmed up with {} calls to a stub", WarmUp.run(scratch, files, longest, wanted));
+      int calls = WarmUp.run(scratch, files, LONGEST, () -> ownCalls.getAsLong() < OWN_CALLS);
+      LOG.info("Warmed up with {} calls to a stub", calls);
     } catch (IOException | RuntimeException e) {
       LOG.warn("Could not warm up, so the first calls will be slow", e);
     }
