@@ -28,7 +28,7 @@ Nodes do not get equal parts, probably since each has its own idea of the best d
 A second user's scan that runs on all nodes gets over a quarter of the store.
 
 ## Requests that remain
-These come from reading the code, and were not counted on a cluster.
+These come from reading the code, and were not counted on a cluster. [Files' homes](one-home-for-each-byte.md) have since removed the first two.
 
 - A scan under a `LIMIT` starts on a random worker, so each of 80 caches must fetch the same data. Starting on one of a few homes of the first file should cut that.
 - A sample makes one request for each page. Fetching a whole 2 MB part when three of its pages are wanted at once gained nothing on a sample of 30 rows: 23 requests either way.

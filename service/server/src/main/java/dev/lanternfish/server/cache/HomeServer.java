@@ -2,6 +2,7 @@ package dev.lanternfish.server.cache;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
+import dev.lanternfish.store.StoreException;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.Requester;
@@ -143,6 +144,10 @@ final class HomeServer {
         }
       } catch (RuntimeException | OutOfMemoryError | InterruptedException e) {
         // The reader asks the store, and so meets any failure that is not this node's own.
+        if (e instanceof StoreException refusal && !refusal.isUnclear()) {
+          // One missing file is no reason to avoid the home of many others.
+          end = Kind.DECLINED;
+        }
         LOG.debug("Did not serve table data to {}", id.link().peer(), e);
       } finally {
         open.remove(id);

@@ -1,12 +1,11 @@
 package dev.lanternfish.tables.iceberg;
 
-import com.github.benmanes.caffeine.cache.Cache;
-import com.github.benmanes.caffeine.cache.Caffeine;
+import java.util.concurrent.ConcurrentMap;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.base.Suppliers;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.schema.ScannedSchema;
 import dev.lanternfish.tables.schema.TableSchema;
-import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -22,13 +21,15 @@ public final class SentSchemas {
   private record Received(int columns, Supplier<TableSchema> schema) {}
 
   private final MetadataFiles metadata;
-  private final Cache<String, Received> received =
-      Caffeine.newBuilder()
+
+  /** Under a feed the newest is the one in use, which Caffeine might turn away for an older one. */
+  private final ConcurrentMap<String, Received> received =
+      CacheBuilder.newBuilder()
+          .concurrencyLevel(1)
           .maximumWeight(MOST_COLUMNS)
-          // Under a feed most are used once, and the newest must not have to displace those.
-          .expireAfterAccess(Duration.ofMinutes(1))
           .<String, Received>weigher((_, each) -> each.columns())
-          .build();
+          .build()
+          .asMap();
 
   SentSchemas(MetadataFiles metadata) {
     this.metadata = metadata;
@@ -50,15 +51,14 @@ public final class SentSchemas {
 
   public void receive(List<ScannedSchema> schemas) {
     for (ScannedSchema each : schemas) {
-      var _ =
-          received.get(
+          received.computeIfAbsent(
               each.metadataLocation(),
               _ -> new Received(each.columns().size(), Suppliers.memoize(each::parse)));
     }
   }
 
   Optional<TableSchema> find(ScanSource source) {
-    return location(source).findAny().map(received::getIfPresent).map(each -> each.schema().get());
+    return location(source).findAny().map(received::get).map(each -> each.schema().get());
   }
 
   private static Stream<String> location(ScanSource source) {

@@ -97,7 +97,8 @@ public final class DiskCache implements RangeCache {
   /** How many bytes of each part were fetched without the rest. */
   private final ConcurrentMap<Range, Long> missedOfParts;
 
-  private final Cache<String, Boolean> erased;
+  /** The keys that were erased last. */
+  private final ConcurrentMap<String, Boolean> erased;
 
   private final AtomicLong numbers = new AtomicLong();
   private final AtomicLong diskBytes = new AtomicLong();
@@ -132,12 +133,12 @@ public final class DiskCache implements RangeCache {
     turnedAway = notes(limitBytes);
     missedOfParts = notes(limitBytes);
     erased =
-        Caffeine.newBuilder()
-            .executor(Runnable::run)
-            .ticker(nanos::getAsLong)
+        CacheBuilder.newBuilder()
+            .concurrencyLevel(1)
             .expireAfterWrite(REFUSED_AFTER_ERASURE)
             .maximumSize(MOST_REFUSED_KEYS)
-            .build();
+            .<String, Boolean>build()
+            .asMap();
   }
 
   /**
@@ -266,7 +267,7 @@ public final class DiskCache implements RangeCache {
     }
     copies.put(range, copy);
     // An erasure notes its keys before it looks for copies, so one of the two sees the other.
-    if (erased.asMap().containsKey(range.key())) {
+    if (erased.containsKey(range.key())) {
       copies.invalidate(range);
     }
   }
