@@ -105,9 +105,9 @@ final class StoreGate {
   private final Multiset<String> users = HashMultiset.create();
 
   /** For requests without a statement, such as a planner's or an index build's. */
-  private final Semaphore unowned = new Semaphore(AdaptiveLimit.MOST * 3 / 4, true);
+  private final Semaphore unowned = new Semaphore(AdaptiveLimit.MOST / 2, true);
 
-  /** Listings can be slow on an idle store, so they may take only a third of those. */
+  /** Listings can be slow on an idle store, so they may take only half of those. */
   private final Semaphore unownedListings = new Semaphore(AdaptiveLimit.MOST / 4, true);
 
   private int inFlight;
