@@ -29,8 +29,8 @@ Serving costs a look-up about 2 to 9 ms, for its round trips to the home.
 
 | Change | Before | After | How |
 |---|---|---|---|
-| Joining on a node, and homes | 12 to 15 times one scan's reads | SCANS24 | `bench store-requests` |
-| Pages cut from a home's parts | about 250 reads of data for an estimate | EST24 | the same |
+| Joining on a node, and homes | 12 to 15 times one scan's reads | 1.0 on 4 and on 8 workers | `bench store-requests`; before on 24 workers, and 9 on 4 |
+| Pages cut from a home's parts | about 250 reads of data for an estimate | none, on 4 and on 8 | the same; before on 24 workers |
 | The schema in the task | 47,000 GETs of metadata in the cluster | 337 by workers, for their writers | a night on 80 workers, one run each |
 
 Joining alone was not measured. Before it, four scans at once on a single worker read 3.7 times one scan's bytes.
@@ -60,7 +60,6 @@ The same runs, with 17 MB for each worker against no cache:
 | 600 skewed look-ups | 4.6, 5.0, 5.7 s; 109 MB | 4.5, 5.2, 5.2 s; 38 MB |
 
 The aim was to cost no more than 10%. Scans keep it. By their medians, writes miss it at 12% and cold look-ups at 19%, though the look-ups' ranges overlap. The store here is an idle MinIO on the same machine, so a peer is no nearer than it is.
-LONGRUN
 
 At first a full home relayed everything, though it kept little. It now declines a range's first miss, which cut the bytes between workers from 3.3 to 2.4 GB in a smaller run of the writes. The rest is relayed because the four writes want the same range within moments.
 The notes of first misses were kept by Caffeine, which holds on to some of a long scan's. Those ranges would be written and evicted in every pass, so the notes now go in order of age.

@@ -22,7 +22,10 @@ final class Frames {
     DISCARD,
     /** From the home, with the next bytes. With none, it says that the home waits for the store. */
     BYTES,
-    /** From the home, which would not keep the bytes, or was refused them. The reader asks the store. */
+    /**
+     * From the home, which would not keep the bytes, or was refused them. The reader asks the
+     * store.
+     */
     DECLINED,
     /** From the home, which cannot give the bytes. */
     FAILED

@@ -2,13 +2,13 @@ package dev.lanternfish.server.cache;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.lanternfish.store.StoreException;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.Requester;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Link;
 import dev.lanternfish.server.cache.Frames.Kind;
+import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.io.RangeFetch;
 import dev.lanternfish.tables.io.SharedRanges;
 import io.airlift.slice.Slice;

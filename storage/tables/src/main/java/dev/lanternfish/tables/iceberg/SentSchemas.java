@@ -1,13 +1,13 @@
 package dev.lanternfish.tables.iceberg;
 
-import java.util.concurrent.ConcurrentMap;
-import com.google.common.cache.CacheBuilder;
 import com.google.common.base.Suppliers;
+import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.schema.ScannedSchema;
 import dev.lanternfish.tables.schema.TableSchema;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentMap;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -51,9 +51,9 @@ public final class SentSchemas {
 
   public void receive(List<ScannedSchema> schemas) {
     for (ScannedSchema each : schemas) {
-          received.computeIfAbsent(
-              each.metadataLocation(),
-              _ -> new Received(each.columns().size(), Suppliers.memoize(each::parse)));
+      received.computeIfAbsent(
+          each.metadataLocation(),
+          _ -> new Received(each.columns().size(), Suppliers.memoize(each::parse)));
     }
   }
 
