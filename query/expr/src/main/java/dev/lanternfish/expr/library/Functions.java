@@ -76,9 +76,11 @@ public final class Functions {
     return Builtins.LIBRARY.resolve(name, argumentTypes).signature();
   }
 
-  /** Every function and operator that can be called. */
+  /** Every function and operator that a statement can call. */
   public static List<Declaration> declarations() {
-    return Builtins.LIBRARY.declarations();
+    return Builtins.LIBRARY.declarations().stream()
+        .filter(function -> !isOfThePlanner(function.name()))
+        .toList();
   }
 
   public static Optional<FunctionKind> kindOf(String name) {

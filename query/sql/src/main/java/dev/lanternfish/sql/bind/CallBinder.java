@@ -111,6 +111,10 @@ final class CallBinder {
 
   private Term builtin(Call call) {
     checkSchema(call);
+    if (Functions.isOfThePlanner(call.name())) {
+      throw new SqlException(
+          SqlState.UNDEFINED_FUNCTION, "function " + call.function() + " does not exist");
+    }
     if (call.named().get(Call.VARIADIC) instanceof Expression array) {
       return new VariadicBinder(scope).bind(call, array);
     }

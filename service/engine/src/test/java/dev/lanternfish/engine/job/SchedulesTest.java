@@ -148,6 +148,7 @@ class SchedulesTest {
     first.run("SUBMIT JOB nightly SCHEDULE '0 2 * * *' AS REFRESH MATERIALIZED VIEW v");
     first.run("CREATE OR REPLACE MATERIALIZED VIEW v AS SELECT -id FROM digest WITH NO DATA");
     first.tick(night(0));
+    await().until(() -> !first.job("nightly").isRunning());
     assertFails(second, "WAIT FOR JOB nightly", "55000");
   }
 

@@ -124,6 +124,11 @@ class NamesakesTest {
 
   @Test
   void onlyThePlannersNamesAreFreeForUsers() throws Exception {
+    assertFails(sql, "SELECT text_hash('a')", "42883");
+    assertFails(sql, "SELECT * FROM pg_catalog.text_digest_at('a', 9)", "42883");
+    assertFails(sql, "SELECT nth_largest(1, 1) OVER ()", "42883");
+    assertFails(sql, "SELECT row_digest(VARIADIC ARRAY[1])", "42883");
+    assertThat(sql.rows("SELECT FROM pg_proc WHERE proname = 'text_hash'")).isEmpty();
     sql.run("CREATE FUNCTION text_hash(text) RETURNS bigint RETURN 7");
     assertThat(sql.number("SELECT text_hash('a')")).isEqualTo(7);
     assertFails(sql, "ALTER FUNCTION text_hash RENAME TO lower", "42723");
