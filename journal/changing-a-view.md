@@ -35,8 +35,11 @@ A sample of the inputs cannot evaluate labels from a table, and sees little of a
 The first version counted a call once for each place where it was written, 32 for 26: equal calls with a subquery are different sites. It now groups them by the question that they turn out to ask.
 
 `KeptAnswersTest` runs random histories against a plain model of what each text keeps. Rows, calls and EXPLAIN's count must all be exact.
+Over 300,000 rows with 250,000 texts, a new label with 2.5% of the texts picked took 6,246 calls and 4 s, on two workers of a busy machine. EXPLAIN said 6,246, in 2.9 s.
 
 ## What stands in the way
 
 - A call behind a filter on a missing answer cannot be counted, and is estimated. So is a refresh of over ten million calls, whose count would read every text.
+- A text that is computed, as by `strip_html`, is computed twice: for its digest and for its call.
+- Each refresh joins its rows to the whole table of kept answers, even if it has few.
 - `DROP`'s figure adds up what refreshes bought, and what the first one copied. The store cannot count a namespace without reading it.

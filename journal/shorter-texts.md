@@ -15,5 +15,7 @@
 | Overflow | Cut to the model's context | Nobody declares that, and tokens differ by model |
 | | **Halve after each refusal** | Built, in the code that already did so for `ai_agg`. The shortened text depends only on the text, so its answer is found again |
 
-**What it costs.** A text that is n times too long takes about log2(n) refused requests, in each statement, since failures are not stored. They count against the quota and `max_model_calls`. A model's `max_input_bytes` spares them.
+**What it costs.** On a worker of 1 GB and a busy machine, texts of 4 and 16 MB took 0.8 and 0.9 s in `strip_html`, 0.4 and 1.3 s in `strip_quoted`, and 3.7 and 12.7 s in `ai_chunks`, which counts each token several times. Each was run once.
+
+A text that is n times too long takes about log2(n) refused requests, in each statement, since failures are not stored. They count against the quota and `max_model_calls`. A model's `max_input_bytes` spares them.
 Up to half of the context goes unused. How many tokens the two `strip_` functions save on real mail was not measured, since we have no such mail.

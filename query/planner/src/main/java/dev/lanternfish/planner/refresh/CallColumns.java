@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.refresh;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
@@ -8,11 +10,13 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.SharedQuery;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.ColumnLineage;
 import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
+import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.explain.CallText;
 import java.time.ZoneOffset;
@@ -61,6 +65,51 @@ public final class CallColumns {
             .map(this::textOf)
             .distinct()
             .toList();
+  }
+
+  /**
+   * Writes out the WITH queries and views that make calls and are read once, as the planner will,
+   * if that shows calls whose answers can be kept. It leaves alone a query that draws.
+   */
+  public static CallColumns seeingThroughWith(Query query) {
+    var asBound = new CallColumns(query);
+    Rel whole = new Rel.Compute(query.rel(), assigned(query.outputs()));
+    List<Rel> relations = SharedQueries.relations(whole);
+    if (relations.size() == 1
+        || relations.stream().anyMatch(Rels::draws)
+        || asBound.calls().stream().anyMatch(Term.ModelAnswer::isRandom)) {
+      return asBound;
+    }
+    Multiset<SharedQuery> readings = HashMultiset.create();
+    relations.forEach(
+        each -> SharedQueries.readers(each).forEach(reader -> readings.add(reader.query())));
+    var opened = new CallColumns(new Query(open(query.rel(), readings), query.outputs()));
+    return opened.showsMoreThan(asBound) ? opened : asBound;
+  }
+
+  private boolean showsMoreThan(CallColumns other) {
+    return calls().stream()
+        .anyMatch(
+            call ->
+                placeOf(call).isPresent() && other.columnsOf(call).size() < columnsOf(call).size());
+  }
+
+  static List<Assignment> assigned(List<Term> outputs) {
+    return outputs.stream().map(each -> Assignment.of("output", each)).toList();
+  }
+
+  private static Rel open(Rel rel, Multiset<SharedQuery> readings) {
+    return rel instanceof Rel.Shared reader
+            && readings.count(reader.query()) == 1
+            && SharedQueries.relations(reader).stream().anyMatch(Rels::hasCalls)
+        ? Rels.compute(
+            open(reader.query().rel(), readings),
+            Assignment.zip(reader.variables(), reader.columns()))
+        : Rels.mapInputs(rel, input -> open(input, readings));
+  }
+
+  public Query query() {
+    return query;
   }
 
   /** Each call once. One in {@code ai_error} that stands for a random answer is left out. */

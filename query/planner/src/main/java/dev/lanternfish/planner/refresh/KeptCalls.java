@@ -53,9 +53,7 @@ public record KeptCalls(Map<Integer, ScanSource> tables, long salt) {
     var whole =
         (Rel.Compute)
             SharedQueries.everywhere(
-                new Rel.Compute(
-                    query.rel(),
-                    query.outputs().stream().map(each -> Assignment.of("output", each)).toList()),
+                new Rel.Compute(query.rel(), CallColumns.assigned(query.outputs())),
                 each -> Rels.rewrite(each, node -> Rels.mapTerms(node, rule)));
     return new Query(whole.input(), whole.assignments().stream().map(Assignment::value).toList());
   }

@@ -97,7 +97,7 @@ final class KeptAnswers {
     if (request != null && afresh) {
       throw SqlException.unsupported("KEEP ANSWERS under model_cache = 'off', which keeps none,");
     }
-    if (request != null && view.questions() == null && view.asker() != null) {
+    if (request != null && view.questions() == null) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "KEEP ANSWERS needs to know what \"%s\" asked, which earlier releases did not record: refresh it once with its questions as they were"

@@ -64,12 +64,12 @@ final class ViewQuestions {
     this.scope = scope;
     this.view = view;
     this.notesTexts = notesTexts;
-    var asBound = new CallColumns(bound);
+    CallColumns asBound = CallColumns.seeingThroughWith(bound);
     Map<Integer, Integer> numbers = numbersOfDraws(asBound);
     numbers.forEach((occurrence, number) -> occurrences.put(number, occurrence));
     boolean isRenumbered =
         !numbers.entrySet().stream().allMatch(e -> e.getKey().equals(e.getValue()));
-    query = isRenumbered ? KeptCalls.renumber(bound, numbers) : bound;
+    query = isRenumbered ? KeptCalls.renumber(bound, numbers) : asBound.query();
     calls = isRenumbered ? new CallColumns(query) : asBound;
     constants =
         Suppliers.memoize(

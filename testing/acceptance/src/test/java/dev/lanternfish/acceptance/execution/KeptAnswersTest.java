@@ -50,6 +50,9 @@ class KeptAnswersTest {
               "SELECT id, topic, source FROM (SELECT *, @ AS topic, ai_source(@) AS source FROM notes WHERE open) n JOIN (VALUES ('a'), ('c'), ('d'), ('e')) v (name) ON name = topic",
               true),
           new Shape(
+              "WITH a AS (SELECT * FROM notes WHERE open), b AS (SELECT id, @ AS topic, ai_source(@) AS source FROM a), c AS (SELECT * FROM b WHERE topic <> 'b') TABLE c",
+              true),
+          new Shape(
               "SELECT id, @ AS topic, ai_source(@) AS source, rank() OVER (ORDER BY id) FROM (SELECT id, body FROM notes WHERE open) n",
               false));
 

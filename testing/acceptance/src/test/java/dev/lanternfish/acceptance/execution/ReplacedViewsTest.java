@@ -269,6 +269,8 @@ class ReplacedViewsTest {
   @ValueSource(
       strings = {
         "id, strictly(body) AS topic FROM notes",
+        "* FROM plain",
+        "* FROM (WITH l AS (SELECT array_agg(name) AS names FROM topics), n AS (SELECT id, ai_classify(body, (TABLE l)) FROM notes) TABLE n) n",
         "id, ai_classify(body, names) AS topic FROM notes, (SELECT array_agg(name) AS names FROM topics) t",
         "id, ai_labels(body, ARRAY(SELECT name FROM topics)) AS topic FROM notes",
         "id, ai_score(body, (SELECT max(name) FROM topics)) AS topic FROM notes ORDER BY id LIMIT 10",
@@ -278,6 +280,7 @@ class ReplacedViewsTest {
   void aNewLabelCostsNothingInOtherShapes(String query) throws Exception {
     sql.run(
         "CREATE OR REPLACE FUNCTION strictly(t text) RETURNS text STRICT RETURN ai_classify(t, ARRAY(SELECT name FROM topics))");
+    sql.run("CREATE VIEW plain AS " + LABELLED);
     sql.run(REPLACE + "SELECT " + query);
     var rows = sql.rows("TABLE v ORDER BY id");
     sql.run("CLEAR MODEL CACHE; INSERT INTO topics VALUES ('c')");
