@@ -20,6 +20,8 @@ The manifest named a segment only once its series was finished, so a lost one we
 | A pooled segment is sorted by shard | Each buyer's shards lie together | An owner's shards are scattered, so each of 24 restarted owners would have read the whole file. A merge now sorts a segment on the heap, and keeps it in a scratch file |
 | A merge writes 16 runs | One, or four if it is over 2 GB | Each of 80 owners would open 9 of the 16, every 16 s. Large runs still divide, so that an owner opens few directories of others' shards |
 | Owners install new runs every 5 s, and forget the segments | They note the runs, and leave them unopened | A hit on the owner's own disk would have read the run's page to see whether that is newer, 16 s after it was bought |
+| Every load searches all runs again | The manifest keeps each shard's last buyer, and when another last added to it | Any change of members, even a coordinator's loss, makes each owner load three times. That sent a job's replay to the store for answers on the owner's own disk. In the run of 80 below, this alone took the reads from 1,660 to 98 |
+| Directories stay on the heap | Large ones are mapped from a scratch file | Runs are no longer one owner's, so an owner opens most directories: about 200 MB of heap at 1.2 billion answers, by calculation |
 | A claim's release names a version | It does not | A load always reads the manifest afresh, and a claim ends only after its answers are named |
 | Versions get a folder of their own | They stay where they were | Their leading zero already lets a listing leave out the runs. Erasure, backups and old versions needed no change |
 | An addition is checked with a HEAD once removals are forgotten | It carries the count of removals from before its file was made | A busy manifest always has forgotten some, so each upload would have cost a HEAD |
@@ -30,3 +32,43 @@ The manifest named a segment only once its series was finished, so a lost one we
 
 - A version forgot old removals before it took up a repeated change, which then added a removed file again.
 - A sweep that stalled added a file that was removed before its listing, and deleted and forgotten during the stall.
+
+Six of eight planted mistakes were caught within 30 seeds, those two among them. The default is 20 seeds, and 200 pass. It missed a rebuilt manifest that is not checked against a second listing,
+and a removal that is forgotten before its file is deleted, whose run was stopped after ten minutes. Listings in two pages were added afterwards, and those two were not planted again. `OwnersViewTest` caught five of five, and passes 400 seeds.
+
+One mistake was found by reading. The first code took one 404 for a missing file, where MinIO gives false ones. The old listings had hidden that. A file is now missing only after the store's usual patience.
+
+## Measurements
+
+**Owners double.** `bench store-requests --sizes 24 --rows 80000 --behavior tail_share=0 --owner-change 16 --seconds 25`, on 32 cores, alternately at 9f92be17 and at that commit with this work alone.
+The host was busy in the first three of the six runs. The counts of three runs were lost, since other output displaced them.
+
+| | before | after |
+|---|---|---|
+| Longest query of stored answers, s | 3.44, 3.33, 1.98 | 2.51, 3.01, 2.37 |
+| Median query, s | 0.30, 0.15 | 0.10 |
+| All requests | 32,204, 43,082 | 16,716 |
+| Reads of answers | 29,651, 39,996 | 14,189 |
+| Uploads and manifests | 559, 640 | 201 |
+| Listings | 361, 359 | 77 |
+
+So this step shows fewer requests, but **not the wait of 120 s**, before or after. That took a MinIO of four nodes on three cores, and the step has one node with cores to spare. The longest waits do not differ.
+Since then a gateway gets far fewer owners, so 24 of them need `--quota 96000`.
+
+**80 buyers.** 80 answer stores in one process added 60,000 answers of 94 bytes a second for a minute, on a store in memory that took 30 ms for each request. These are two runs on a busy machine.
+
+| | |
+|---|---|
+| Uploads; versions of the manifest | 60 and 60; 63 and 61, where each worker made an upload a second before |
+| The writer's work for a round, without the network | 26 to 28 ms of CPU |
+| The age of a worker's oldest unnamed answer: p99; worst | 1.2 and 1.5 s; 1.3 and 2.2 s |
+
+**1.2 billion answers.** `RunsTest` applies the policy to imagined files. The manifest had at most 157 files, in under 32 kB, and each answer was written into runs 5.2 times.
+
+## What it costs, and what is left
+
+- One busy worker now makes three requests a second for each model, where it made one: the segment, the version, and the listing that confirms it.
+- While the manifest's writer hangs, a buyer waits 2 s before it uploads by itself. So the loss of a buyer and its replica can then cost three seconds of answers.
+- A new owner reads each segment that is not merged yet, and the index of each run in its shards. Those reads still grow with the owners, and do not go through the shared cache.
+- A wiped owner of 40 million answers needs about 3,600 reads for 3,000 texts, by calculation. At 30 ms and 64 at once, those alone took 1.7 s. The store's gate now lets 96 through at once where it let 64, and a directory takes one read where it took two.
+- [Z2027](bugs/Z2027-no-calls-after-one-of-80-workers-dies.md) and [Z2036](bugs/Z2036-slow-search-after-a-restart.md) fit the old listings, but neither was ever reproduced, so nothing shows that they have ended.

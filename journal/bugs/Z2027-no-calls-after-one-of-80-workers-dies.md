@@ -13,3 +13,5 @@ On real processes, `bench job --workers 40 --worker-memory 768m --coordinators 2
 Four kills left no dip. After the last, near the job's end, there were almost no calls for 4 s.
 
 **A lead.** That night's benchmark stores the answers for the oldest tenth of the tickets beforehand, so a stretch of the job needs no calls, and reads answers from a store whose cores were full. The pause began 47 s after the kill, and may have been that stretch. This was not confirmed.
+
+**Another lead.** New owners used to list the folders of answers until two listings agreed, which once held a query for 120 s on a full store. [Those listings are gone](../answers-without-listings.md). That they were the cause is not shown.
