@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import java.util.concurrent.Semaphore;
+
 import com.google.common.collect.HashMultimap;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
@@ -39,6 +41,8 @@ public final class DiskAnswers implements AnswerDisk {
   /** Less than another worker waits for a reply. */
   private static final long READ_FOR_A_PEER_MILLIS = 2000;
 
+  private static final int READS_FOR_PEERS = 16;
+
   private final AnswerStore.Limits limits;
   private final ObjectStore store;
   private final AnswerStore.Node node;
@@ -47,6 +51,7 @@ public final class DiskAnswers implements AnswerDisk {
   final Upkeep upkeep;
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(Thread.ofPlatform().name("answers").daemon().factory());
+  private final Semaphore readsForPeers = new Semaphore(READS_FOR_PEERS);
   private final AtomicLong unwrittenBytes = new AtomicLong();
   private volatile IntConsumer indexListener = _ -> {};
 
@@ -159,12 +164,14 @@ public final class DiskAnswers implements AnswerDisk {
     }
     List<Known> here =
         keys.stream().map(key -> new Known(known.get(key), !unread.contains(key))).toList();
-    if (unread.isEmpty()) {
+    // A read outlasts the reply that gave up on it, so without a bound they would pile up.
+    if (unread.isEmpty() || !readsForPeers.tryAcquire()) {
       return CompletableFuture.completedFuture(here);
     }
     return CompletableFuture.supplyAsync(
             () -> Maps.filterValues(runs.of(namespace).read(unread, known), each -> !each.isLost()),
             Thread::startVirtualThread)
+        .whenComplete((_, _) -> readsForPeers.release())
         .thenApply(all -> keys.stream().map(key -> new Known(all.get(key), true)).toList())
         .completeOnTimeout(here, READ_FOR_A_PEER_MILLIS, TimeUnit.MILLISECONDS)
         .exceptionally(_ -> here);
@@ -344,6 +351,9 @@ public final class DiskAnswers implements AnswerDisk {
     }
 
     private Map<CallKey, Stored> readAsIndexed(long inSeries, Set<CallKey> keys) {
+      if (ReadThrough.isForSmall(inSeries)) {
+        return runs.of(id).readForSmall(keys);
+      }
       return ReadThrough.isInRuns(inSeries)
           ? runs.of(id).read(keys, Map.of())
           : series.read(inSeries, keys);

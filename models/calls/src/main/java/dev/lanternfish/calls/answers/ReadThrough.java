@@ -93,20 +93,32 @@ final class ReadThrough {
     return -1L - key.shard() % READS_AT_ONCE;
   }
 
+  /** Small statements have reads of their own, which never wait for a place. */
+  private static long inRuns(Lookup lookup) {
+    return inRuns(lookup.key()) - (lookup.isOneOfMany() ? 0 : READS_AT_ONCE);
+  }
+
+  static boolean isForSmall(long series) {
+    return series < -READS_AT_ONCE;
+  }
+
   static boolean isInRuns(long series) {
     return series < 0;
   }
 
   /** The read begins at the next {@link #start}. */
   void add(long series, Lookup lookup) {
-    waiting.computeIfAbsent(series, _ -> new ArrayList<>()).add(lookup);
+    waiting.computeIfAbsent(isInRuns(series) ? inRuns(lookup) : series, _ -> new ArrayList<>()).add(lookup);
   }
 
   void start() {
     var all = waiting.entrySet().iterator();
-    while (reading.size() < READS_AT_ONCE && all.hasNext()) {
+    long large = reading.keySet().stream().filter(series -> !isForSmall(series)).count();
+    while (all.hasNext()) {
       var next = all.next();
-      if (!reading.containsKey(next.getKey()) && !resting.contains(next.getKey())) {
+      boolean small = isForSmall(next.getKey());
+      if ((small || large < READS_AT_ONCE) && !reading.containsKey(next.getKey()) && !resting.contains(next.getKey())) {
+        large += small ? 0 : 1;
         read(next.getKey(), next.getValue());
         all.remove();
       }

@@ -15,11 +15,15 @@ import org.slf4j.LoggerFactory;
 /** The runs of all namespaces that this node uses, and their share of its disk. */
 final class RunCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RunCache.class);
-  private static final int READS_AT_ONCE = 96;
+
+  /** Fewer than the store's gate lets through, so that small statements always find a place. */
+  private static final int READS_AT_ONCE = 56;
+
   private static final Duration LATELY = Duration.ofMinutes(5);
 
   final Path folder;
   final Semaphore reads = new Semaphore(READS_AT_ONCE, true);
+  final Semaphore smallReads = new Semaphore(READS_AT_ONCE, true);
   private final ObjectStore store;
   private final Manifests manifests;
   private final Map<Long, Runs> namespaces = new ConcurrentHashMap<>();

@@ -25,6 +25,8 @@ import java.util.stream.Stream;
 final class RunDirectory {
   private static final int BITS_IN_SHARD = 53;
   private static final int TRAILER_BYTES = 2 * Integer.BYTES;
+  private static final int STRETCH_BYTES = 1 << 20;
+  private static final int MOST_PAGES_IN_A_STRETCH = 32;
   private static final int FIRST_PAGE = Records.HEADER_BYTES + Integer.BYTES;
 
   /** A larger directory is kept in a scratch file, since a billion answers have 80 MB of them. */
@@ -158,6 +160,18 @@ final class RunDirectory {
       }
     }
     return page < end && pages.get(page).first() <= position ? page : -1;
+  }
+
+  /** Consecutive pages of one shard that one request can fetch. */
+  record Stretch(int firstPage, int endPage) {}
+
+  /** A page always belongs to the same one. */
+  Stretch stretchOf(int page) {
+    int shard = shardOf(lastPosition(page));
+    int first = firstPageOfShard[shard];
+    int length = Math.clamp(STRETCH_BYTES / pages.get(first).bytes(), 1, MOST_PAGES_IN_A_STRETCH);
+    int start = first + (page - first) / length * length;
+    return new Stretch(start, Math.min(start + length, firstPageOfShard[shard + 1]));
   }
 
   List<Page> pagesOf(BitSet shards) {

@@ -1,5 +1,10 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.collect.Lists;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Arrays;
+import static java.util.stream.Collectors.groupingBy;
+
 import com.google.common.util.concurrent.Striped;
 import dev.lanternfish.calls.answers.RunDirectory.IndexBlock;
 import dev.lanternfish.calls.answers.RunDirectory.Page;
@@ -52,6 +57,8 @@ final class RunReader implements AutoCloseable {
   private final RunCache cache;
   private final Runnable onFetch;
   private final Striped<Lock> fetchingBlock = Striped.lazyWeakLock(1 << 16);
+  private final Striped<Lock> fetchingPages = Striped.lazyWeakLock(1 << 16);
+  private final Map<RunDirectory.Stretch, Integer> wantedPages = new ConcurrentHashMap<>();
   private final Lock opening = new ReentrantLock();
   private final AtomicBoolean warned = new AtomicBoolean();
   private volatile @Nullable RunCopy copy;
@@ -88,7 +95,7 @@ final class RunReader implements AutoCloseable {
    * @param lost hears the keys whose answers damage may have cost, and the newest time they can
    *     have
    */
-  void read(List<CallKey> keys, Consumer<Entry> found, BiConsumer<CallKey, Long> lost) {
+  void read(List<CallKey> keys, Semaphore slots, Consumer<Entry> found, BiConsumer<CallKey, Long> lost) {
     RunCopy open = open();
     RunDirectory directory = open.directory;
     Map<Integer, List<CallKey>> byPage = new HashMap<>();
@@ -98,7 +105,7 @@ final class RunReader implements AutoCloseable {
           .add(key);
     }
     byPage.remove(-1);
-    fetchBlocks(open, byPage.keySet().stream().map(directory.pages::get), cache.reads);
+    fetchBlocks(open, byPage.keySet().stream().map(directory.pages::get), slots);
     Predicate<CallKey> settledHere =
         key -> {
           Entry entry = open.find(key);
@@ -110,15 +117,63 @@ final class RunReader implements AutoCloseable {
     byPage.values().forEach(wanted -> wanted.removeIf(settledHere));
     byPage.values().removeIf(List::isEmpty);
     Concurrently.forEach(
+        byPage.keySet().stream().collect(groupingBy(directory::stretchOf)).entrySet(),
+        slots,
+        stretch -> {
+          // Another look-up may be fetching the same pages, or have done so meanwhile.
+          Lock lock = fetchingPages.get(stretch.getKey());
+          lock.lock();
+          try {
+            List<List<CallKey>> lists = Lists.transform(stretch.getValue(), byPage::get);
+            lists.forEach(wanted -> wanted.removeIf(settledHere));
+            int lacking = (int) lists.stream().filter(wanted -> !wanted.isEmpty()).count();
+            if (lacking > 0 && fetchIfPopular(open, stretch.getKey(), lacking)) {
+              lists.forEach(wanted -> wanted.removeIf(settledHere));
+            }
+          } finally {
+            lock.unlock();
+          }
+        });
+    byPage.values().removeIf(List::isEmpty);
+    Concurrently.forEach(
         byPage.entrySet(),
-        cache.reads,
+        slots,
         page -> {
+          page.getValue().removeIf(settledHere);
           Set<CallKey> wanted = new HashSet<>(page.getValue());
-          if (!fetchPage(open, page.getKey(), wanted, found)) {
+          if (!wanted.isEmpty() && !fetchPage(open, page.getKey(), wanted, found)) {
             warnOfDamage();
             wanted.forEach(key -> lost.accept(key, directory.newestMillis));
           }
         });
+  }
+
+  /**
+   * Fetches and keeps all of a stretch once a quarter of its pages have been wanted, as they are at
+   * once when a job is replayed. Says whether it has.
+   */
+  private boolean fetchIfPopular(RunCopy open, RunDirectory.Stretch stretch, int pagesWanted) {
+    List<Page> pages = open.directory.pages.subList(stretch.firstPage(), stretch.endPage());
+    if (!cache.hasRoom() || wantedPages.merge(stretch, pagesWanted, Integer::sum) * 4 < pages.size()) {
+      return false;
+    }
+    wantedPages.remove(stretch);
+    fetchedAtNanos = System.nanoTime();
+    long start = pages.getFirst().offset();
+    byte[] bytes = fetch(start, Math.toIntExact(pages.getLast().offset() + pages.getLast().bytes() - start));
+    try {
+      for (int i = 0; i < pages.size(); i++) {
+        int from = (int) (pages.get(i).offset() - start);
+        byte[] records = Arrays.copyOfRange(bytes, from, from + pages.get(i).bytes());
+        if (Records.scan(records, Records.Kind.ANSWER, _ -> {})) {
+          open.keepPage(stretch.firstPage() + i, records);
+          cache.kept(records.length);
+        }
+      }
+    } catch (IOException e) {
+      LOG.debug("could not keep answers on disk", e);
+    }
+    return true;
   }
 
   /** Brings the shards' index to this node's disk, so that a miss reads nothing. Blocks. */

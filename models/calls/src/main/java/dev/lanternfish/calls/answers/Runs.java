@@ -277,10 +277,19 @@ final class Runs implements AutoCloseable {
    * newest, the key gets {@link Stored#lost}. Blocks, and fails if it cannot tell.
    */
   Map<CallKey, Stored> read(Set<CallKey> keys, Map<CallKey, Stored> known) {
+    return read(keys, known, cache.reads);
+  }
+
+  /** The same for small statements, whose reads do not queue behind a job's. */
+  Map<CallKey, Stored> readForSmall(Set<CallKey> keys) {
+    return read(keys, Map.of(), cache.smallReads);
+  }
+
+  private Map<CallKey, Stored> read(Set<CallKey> keys, Map<CallKey, Stored> known, Semaphore slots) {
     while (true) {
       View tried = view;
       try {
-        return read(tried, keys, known);
+        return read(tried, keys, known, slots);
       } catch (StoreException | MissingRun e) {
         // Only a run that the newest manifest still names is missing.
         refresh();
@@ -302,7 +311,7 @@ final class Runs implements AutoCloseable {
   }
 
   private static Map<CallKey, Stored> read(
-      View view, Set<CallKey> keys, Map<CallKey, Stored> known) {
+      View view, Set<CallKey> keys, Map<CallKey, Stored> known, Semaphore slots) {
     ListMultimap<RunReader, CallKey> wanted = ArrayListMultimap.create();
     for (CallKey key : keys) {
       view.byShard().get(key.shard()).stream()
@@ -317,7 +326,7 @@ final class Runs implements AutoCloseable {
         each ->
             each.getKey()
                 .read(
-                    each.getValue(),
+                    each.getValue(), slots,
                     entry -> found.merge(entry.key(), entry.stored(), Stored::orNewer),
                     (key, newestMillis) -> lost.merge(key, newestMillis, Math::max)));
     lost.forEach(

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import org.jspecify.annotations.Nullable;
+
 import com.google.common.collect.Lists;
 import com.google.common.primitives.ImmutableLongArray;
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -68,6 +70,9 @@ final class SegmentLoader implements NamespaceGate.Loader {
 
   private final Set<String> reported = ConcurrentHashMap.newKeySet();
 
+  private final BitSet waitingShards = new BitSet();
+  private @Nullable CompletableFuture<Boolean> nextPass;
+
   private volatile String lastFailure = "";
   private volatile boolean closed;
 
@@ -82,8 +87,40 @@ final class SegmentLoader implements NamespaceGate.Loader {
   /** It goes on trying for minutes, and then fails. The next load tries what is still unread. */
   @Override
   public CompletableFuture<Void> load(BitSet shards, Runnable ifSomeAreUnreadable) {
-    return CompletableFuture.runAsync(
-        () -> loadAll(shards, ifSomeAreUnreadable), Thread::startVirtualThread);
+    return joinNextPass(shards)
+        .thenCompose(
+            done ->
+                done
+                    ? CompletableFuture.completedFuture(null)
+                    : CompletableFuture.runAsync(
+                        () -> loadAll(shards, ifSomeAreUnreadable), Thread::startVirtualThread));
+  }
+
+  /** The loads that wait for their turn share their first pass, which is mostly the only one. */
+  private synchronized CompletableFuture<Boolean> joinNextPass(BitSet shards) {
+    waitingShards.or(shards);
+    if (nextPass == null) {
+      nextPass = CompletableFuture.supplyAsync(this::runSharedPass, Thread::startVirtualThread);
+    }
+    return nextPass;
+  }
+
+  private boolean runSharedPass() {
+    synchronized (runs.of(namespace).loading) {
+      BitSet shards = takeWaitingShards();
+      boolean done = closed || loadListed(shards, () -> {});
+      if (done) {
+        warmLater(shards);
+      }
+      return done;
+    }
+  }
+
+  private synchronized BitSet takeWaitingShards() {
+    BitSet shards = (BitSet) waitingShards.clone();
+    waitingShards.clear();
+    nextPass = null;
+    return shards;
   }
 
   @Override
@@ -137,6 +174,10 @@ final class SegmentLoader implements NamespaceGate.Loader {
         Uninterruptibles.sleepUninterruptibly(REST);
       }
     }
+    warmLater(shards);
+  }
+
+  private void warmLater(BitSet shards) {
     if (!closed) {
       Runs listed = runs.of(namespace);
       Thread.startVirtualThread(() -> listed.warm(shards));

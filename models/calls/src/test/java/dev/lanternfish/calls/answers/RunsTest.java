@@ -140,6 +140,28 @@ class RunsTest {
         .isBetween(50_000, 52_000);
   }
 
+  /** Eight look-ups at once each want answers of every page, as when a job is replayed. */
+  @Test
+  void aReplayReadsItsShardsInFewRequestsAndNothingTwice() {
+    var stored = new Stored(NOW, NOW + DAY, 1, new byte[1]);
+    List<Entry> entries =
+        new Random(1).longs(120_000).mapToObj(bits -> Entry.of(new CallKey(bits & 3, bits, 0, 0), stored)).toList();
+    upload(entries);
+    compactAll(NOW);
+    try (RunCache cache = cache(1 << 30)) {
+      Runs runs = cache.of(NAMESPACE);
+      runs.warm(Segment.allShards());
+      store.readTime = Duration.ofMillis(30);
+      store.reads.set(0);
+
+      Concurrently.forEach(
+          Lists.partition(entries, 15_000), 8, some -> assertThat(found(runs, some)).hasSameSizeAs(some));
+
+      // They have 236 pages.
+      assertThat(store.reads).hasValue(8);
+    }
+  }
+
   @Test
   void aDamagedFileIsNotMergedAway() {
     upload(samples.entries(20, 9));

@@ -105,6 +105,21 @@ class SegmentTest {
   }
 
   @Test
+  void loadsThatWaitForTheirTurnShareOne() {
+    List<Entry> entries = upload(samples.entries(5000, 1));
+    var loader = new SegmentLoader(store, second, runs, NAMESPACE);
+    List<CompletableFuture<Void>> loads;
+    synchronized (runs.of(NAMESPACE).loading) {
+      loads = IntStream.range(0, 1024).mapToObj(shard -> loader.load(only(shard))).toList();
+    }
+
+    loads.forEach(CompletableFuture::join);
+
+    assertThat(known(second, entries)).isEqualTo(entries);
+    assertThat(store.reads.get()).isBetween(1, 2);
+  }
+
+  @Test
   void aSegmentOfOtherShardsIsNotOpened() {
     upload(samples.entries(5000, 1).stream().filter(entry -> entry.key().shard() == 5).toList());
     BitSet shards = new BitSet();
