@@ -65,10 +65,25 @@ Since then a gateway gets far fewer owners, so 24 of them need `--quota 96000`.
 
 **1.2 billion answers.** `RunsTest` applies the policy to imagined files. The manifest had at most 157 files, in under 32 kB, and each answer was written into runs 5.2 times.
 
+## A collapse on 80 workers
+
+At 2b32fb5e, with the first version of this design, a night on 104 machines never recovered from the loss of one owner. The job replayed millions of rows. A new owner made over 60,000 reads of 35 kB, with 1,568 threads fetching pages and 4,504 waiting to load.
+No test here had replayed a job against runs on a slow store. There were five causes.
+
+| cause | change |
+|---|---|
+| Every load made an owner search the runs and forget its own answers | The manifest's buyers, above |
+| A page took a request, and look-ups that wanted the same one each made it | They share one read of a stretch of 1 MB, once a quarter of its pages are wanted. In `RunsTest`, eight look-ups of the same 236 pages make 8 reads |
+| A read for a peer went on after its reply had given up, without a bound | At most 16 are open |
+| Each such reply made the asker load again, one load after another | Waiting loads share one pass |
+| A small statement's look-up joined a job's batch, and waited for all of it | It has reads and places of its own |
+
+A read is still not dropped when its shard moves away.
+
 ## What it costs, and what is left
 
 - One busy worker now makes three requests a second for each model, where it made one: the segment, the version, and the listing that confirms it.
 - While the manifest's writer hangs, a buyer waits 2 s before it uploads by itself. So the loss of a buyer and its replica can then cost three seconds of answers.
 - A new owner reads each segment that is not merged yet, and the index of each run in its shards. Those reads still grow with the owners, and do not go through the shared cache.
-- A wiped owner of 40 million answers needs about 3,600 reads for 3,000 texts, by calculation. At 30 ms and 64 at once, those alone took 1.7 s. The store's gate now lets 96 through at once where it let 64, and a directory takes one read where it took two.
+- A wiped owner of 40 million answers needs about 3,600 reads for 3,000 texts, by calculation. At 30 ms and 64 at once, those alone took 1.7 s. A directory now takes one read where it took two. Letting 96 through the store's gate was tried, unmeasured, and taken back, since a test holds a bucket to 64.
 - [Z2027](bugs/Z2027-no-calls-after-one-of-80-workers-dies.md) and [Z2036](bugs/Z2036-slow-search-after-a-restart.md) fit the old listings, but neither was ever reproduced, so nothing shows that they have ended.

@@ -108,7 +108,9 @@ final class ReadThrough {
 
   /** The read begins at the next {@link #start}. */
   void add(long series, Lookup lookup) {
-    waiting.computeIfAbsent(isInRuns(series) ? inRuns(lookup) : series, _ -> new ArrayList<>()).add(lookup);
+    waiting
+        .computeIfAbsent(isInRuns(series) ? inRuns(lookup) : series, _ -> new ArrayList<>())
+        .add(lookup);
   }
 
   void start() {
@@ -117,7 +119,9 @@ final class ReadThrough {
     while (all.hasNext()) {
       var next = all.next();
       boolean small = isForSmall(next.getKey());
-      if ((small || large < READS_AT_ONCE) && !reading.containsKey(next.getKey()) && !resting.contains(next.getKey())) {
+      if ((small || large < READS_AT_ONCE)
+          && !reading.containsKey(next.getKey())
+          && !resting.contains(next.getKey())) {
         large += small ? 0 : 1;
         read(next.getKey(), next.getValue());
         all.remove();

@@ -1,10 +1,8 @@
 package dev.lanternfish.calls.answers;
 
-import com.google.common.collect.Lists;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Arrays;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Striped;
 import dev.lanternfish.calls.answers.RunDirectory.IndexBlock;
 import dev.lanternfish.calls.answers.RunDirectory.Page;
@@ -14,6 +12,7 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -21,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -95,7 +95,8 @@ final class RunReader implements AutoCloseable {
    * @param lost hears the keys whose answers damage may have cost, and the newest time they can
    *     have
    */
-  void read(List<CallKey> keys, Semaphore slots, Consumer<Entry> found, BiConsumer<CallKey, Long> lost) {
+  void read(
+      List<CallKey> keys, Semaphore slots, Consumer<Entry> found, BiConsumer<CallKey, Long> lost) {
     RunCopy open = open();
     RunDirectory directory = open.directory;
     Map<Integer, List<CallKey>> byPage = new HashMap<>();
@@ -154,13 +155,15 @@ final class RunReader implements AutoCloseable {
    */
   private boolean fetchIfPopular(RunCopy open, RunDirectory.Stretch stretch, int pagesWanted) {
     List<Page> pages = open.directory.pages.subList(stretch.firstPage(), stretch.endPage());
-    if (!cache.hasRoom() || wantedPages.merge(stretch, pagesWanted, Integer::sum) * 4 < pages.size()) {
+    if (!cache.hasRoom()
+        || wantedPages.merge(stretch, pagesWanted, Integer::sum) * 4 < pages.size()) {
       return false;
     }
     wantedPages.remove(stretch);
     fetchedAtNanos = System.nanoTime();
     long start = pages.getFirst().offset();
-    byte[] bytes = fetch(start, Math.toIntExact(pages.getLast().offset() + pages.getLast().bytes() - start));
+    byte[] bytes =
+        fetch(start, Math.toIntExact(pages.getLast().offset() + pages.getLast().bytes() - start));
     try {
       for (int i = 0; i < pages.size(); i++) {
         int from = (int) (pages.get(i).offset() - start);

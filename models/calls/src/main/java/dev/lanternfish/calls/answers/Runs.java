@@ -285,7 +285,8 @@ final class Runs implements AutoCloseable {
     return read(keys, Map.of(), cache.smallReads);
   }
 
-  private Map<CallKey, Stored> read(Set<CallKey> keys, Map<CallKey, Stored> known, Semaphore slots) {
+  private Map<CallKey, Stored> read(
+      Set<CallKey> keys, Map<CallKey, Stored> known, Semaphore slots) {
     while (true) {
       View tried = view;
       try {
@@ -326,7 +327,8 @@ final class Runs implements AutoCloseable {
         each ->
             each.getKey()
                 .read(
-                    each.getValue(), slots,
+                    each.getValue(),
+                    slots,
                     entry -> found.merge(entry.key(), entry.stored(), Stored::orNewer),
                     (key, newestMillis) -> lost.merge(key, newestMillis, Math::max)));
     lost.forEach(

@@ -166,7 +166,7 @@ class ReplacementsTest {
 
   @Test
   void aReplicaIsKeptUntilTheLossOfItsFileWouldBeNoticed() {
-    uploadUnmarked(first, 1);
+    String old = uploadUnmarked(first, 1);
     ObjectStore withoutManifests =
         Reflection.newProxy(
             ObjectStore.class,
@@ -183,12 +183,15 @@ class ReplacementsTest {
         lost.putAndReplicate(replacements(1));
         await()
             .atMost(Duration.ofMinutes(1))
-            .until(() -> store.list(CacheNamespace.ROOT).size() == 2);
+            .until(() -> store.list(CacheNamespace.ROOT).size() >= 2);
         await()
             .during(Duration.ofSeconds(5))
             .atMost(Duration.ofSeconds(30))
             .until(() -> holder.replicaBytes() > 0);
-        store.delete(store.list(CacheNamespace.ROOT).getLast().key());
+        // The pool has uploaded them, and then their buyer, since neither could enter them.
+        AnswerFile.keys(AnswerFile.list(store, CacheNamespace.ROOT)).stream()
+            .filter(key -> !key.equals(old))
+            .forEach(store::delete);
       }
       assertThat(holder.find(replacements(1))).hasSameSizeAs(first);
     }

@@ -145,7 +145,10 @@ class RunsTest {
   void aReplayReadsItsShardsInFewRequestsAndNothingTwice() {
     var stored = new Stored(NOW, NOW + DAY, 1, new byte[1]);
     List<Entry> entries =
-        new Random(1).longs(120_000).mapToObj(bits -> Entry.of(new CallKey(bits & 3, bits, 0, 0), stored)).toList();
+        new Random(1)
+            .longs(120_000)
+            .mapToObj(bits -> Entry.of(new CallKey(bits & 3, bits, 0, 0), stored))
+            .toList();
     upload(entries);
     compactAll(NOW);
     try (RunCache cache = cache(1 << 30)) {
@@ -155,7 +158,9 @@ class RunsTest {
       store.reads.set(0);
 
       Concurrently.forEach(
-          Lists.partition(entries, 15_000), 8, some -> assertThat(found(runs, some)).hasSameSizeAs(some));
+          Lists.partition(entries, 15_000),
+          8,
+          some -> assertThat(found(runs, some)).hasSameSizeAs(some));
 
       // They have 236 pages.
       assertThat(store.reads).hasValue(8);
