@@ -125,7 +125,8 @@ final class RunReader implements AutoCloseable {
           Lock lock = fetchingPages.get(stretch.getKey());
           lock.lock();
           try {
-            List<List<CallKey>> lists = Lists.transform(stretch.getValue(), byPage::get);
+            List<List<CallKey>> lists =
+                Lists.transform(stretch.getValue(), page -> byPage.getOrDefault(page, List.of()));
             lists.forEach(wanted -> wanted.removeIf(settledHere));
             int lacking = (int) lists.stream().filter(wanted -> !wanted.isEmpty()).count();
             if (lacking > 0 && fetchIfPopular(open, stretch.getKey(), lacking)) {
