@@ -88,6 +88,12 @@ After that change, two other faults were tried on one of three workers, once eac
 | 300 ms for each write or positioned read under its `--dir` | 7 s | 1.3; 11.8; 1.9 s |
 | A relay that delays 15% of reads as TCP's retransmissions would | 27 s | 1.9; 5.6; 3.3 s |
 
+## Stalls that follow the shards
+On 80 machines, an owner was killed while a job replayed millions of stored answers. Its heir stalled under the loading, and was left out after 8 s. So was the next heir, and 22 sound workers in all, one about every 9 s.
+
+An heir is now not judged for 15 s, unless it is itself just back from probation. And of the workers that have been heirs in the last ten minutes, only one is left out in two minutes.
+A flag for "loading" in the heartbeat was rejected by reasoning: a sick worker would load for ever, and other work that follows the shards would start the same chain. The price is that an heir that really is sick is found 15 s later, and a second one two minutes later.
+
 ## Wrong guesses
 - **A starved worker would stall while idle too.** Beside 30 busy loops it stalled for 50 to 100% of the time as an owner, and not at all once it was left out.
   With a probation of 15 s it came back while still starved. The first is now a minute, and each further one four times as long.

@@ -1,7 +1,9 @@
 package dev.lanternfish.cluster.leader;
 
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
+import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static java.util.Objects.requireNonNull;
+import static java.util.stream.Collectors.toSet;
 
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.protocol.Message.Heartbeat;
@@ -10,6 +12,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import com.google.common.collect.Sets;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -23,8 +28,22 @@ final class SlowWorkers {
   /** The rest must be able to do the work of those that are left out. */
   private static final int AT_MOST_ONE_IN = 4;
 
+  /**
+   * Stalls that follow the shards from one heir to the next come from the work, and each move makes
+   * that work begin again. So two heirs are left out no closer together than this.
+   */
+  private static final long BETWEEN_HEIRS = 120 * SECOND;
+
+  /** A vacancy is filled within this time. */
+  private static final long VACANT_FOR = 5 * SECOND;
+
   /** A record outlasts a membership, which every pause of over four seconds ends. */
   private final Map<Peer, StallRecord> records = new HashMap<>();
+
+  private Set<Peer> lastOwners = Set.of();
+  private long ownerLeftAt = NEVER;
+  private @Nullable Peer lastSlowHeir;
+  private long lastSlowHeirAt = NEVER;
 
   SlowWorkers(List<Member> inherited, long now) {
     inherited.forEach(
@@ -50,6 +69,7 @@ final class SlowWorkers {
    */
   boolean review(List<Peer> workers, List<List<Peer>> owners, long now) {
     records.values().forEach(StallRecord::measure);
+    noteHeirs(owners.stream().flatMap(List::stream).collect(toSet()), now);
     Map<Peer, Double> peersShares = new HashMap<>();
     raiseToMedian(workers, peersShares);
     owners.forEach(group -> raiseToMedian(group, peersShares));
@@ -60,7 +80,11 @@ final class SlowWorkers {
       if (!lags && slow.remove(worker)) {
         restore(worker, "it has recovered", now);
         changed = true;
-      } else if (lags && !slow.contains(worker) && slow.size() < mostSlow(workers)) {
+      } else if (lags && !slow.contains(worker) && slow.size() < mostSlow(workers) && !isSpared(worker, now)) {
+        if (record(worker).isHeir(now)) {
+          lastSlowHeir = worker;
+          lastSlowHeirAt = now;
+        }
         record(worker).markSlow(now);
         LOG.warn("Node {} is slow ({}), and gets no work", worker, record(worker).slowedBy());
         slow.add(worker);
@@ -68,6 +92,23 @@ final class SlowWorkers {
       }
     }
     return changed;
+  }
+
+  private void noteHeirs(Set<Peer> owners, long now) {
+    ownerLeftAt = owners.containsAll(lastOwners) ? ownerLeftAt : now;
+    if (now - ownerLeftAt <= VACANT_FOR) {
+      Sets.difference(owners, lastOwners).stream()
+          .filter(records::containsKey)
+          .forEach(heir -> record(heir).inherited(now));
+    }
+    owners.stream().filter(records::containsKey).forEach(owner -> record(owner).owns(now));
+    lastOwners = owners;
+  }
+
+  private boolean isSpared(Peer worker, long now) {
+    return record(worker).isHeir(now)
+        && !worker.equals(lastSlowHeir)
+        && now - lastSlowHeirAt < BETWEEN_HEIRS;
   }
 
   /** Once members have left or begun to drain, takes back the slow workers that are needed. */

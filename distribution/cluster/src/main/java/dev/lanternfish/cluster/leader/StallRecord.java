@@ -18,6 +18,12 @@ final class StallRecord {
   /** A new JVM stalls while it loads and compiles its code. */
   private static final long WARM_UP = 20 * SECOND;
 
+  /** One that takes another's shards over stalls while it loads their answers. */
+  private static final long LOADING = 15 * SECOND;
+
+  /** For so long, its stalls may come from what it has taken over. */
+  private static final long HEIR_FOR = 600 * SECOND;
+
   // A worker may stall for this share of the time, and so many times its peers' share on top.
   private static final double TOLERATED_SHARE = 0.2;
   private static final double TIMES_PEERS = 3;
@@ -49,7 +55,9 @@ final class StallRecord {
   private static final long LONGEST_PROBATION = 960 * SECOND;
   private static final double MEMORY = 10.0 * SECOND;
 
-  private final long judgedFrom;
+  private long judgedFrom;
+  private long inheritedAt = NEVER;
+  private long ownedAt = NEVER;
 
   /** The share of the time that it has stalled, as moving averages. */
   private final Map<Resource, Double> usualShares = new EnumMap<>(Resource.class);
@@ -90,6 +98,26 @@ final class StallRecord {
   /** Whether it has been away for too long to be just paused. */
   boolean isObsolete(long now) {
     return now - heardAt > LONGEST_PROBATION;
+  }
+
+  /** It has become an owner in another's place. One just back from probation gets no time to load. */
+  void inherited(long now) {
+    if (now - ownedAt < LOADING) {
+      // It was only away for a moment, and has its own shards again.
+      return;
+    }
+    inheritedAt = now;
+    if (now - restoredAt > LOADING) {
+      judgedFrom = Math.max(judgedFrom, now + LOADING);
+    }
+  }
+
+  void owns(long now) {
+    ownedAt = now;
+  }
+
+  boolean isHeir(long now) {
+    return now - inheritedAt < HEIR_FOR;
   }
 
   /** Takes in the heartbeats since the last call. */

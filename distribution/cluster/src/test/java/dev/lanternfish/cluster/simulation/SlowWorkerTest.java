@@ -142,6 +142,29 @@ class SlowWorkerTest extends Scenario {
     assertThat(secondsAsOwner).isBetween(12, 24);
   }
 
+  /** Whoever gets the dead owner's shards stalls until it has had them for so long. */
+  @ParameterizedTest
+  @CsvSource({"12, 0", "60, 1", "1000, 2"})
+  void stallsThatFollowADeadOwnersShardsDoNotCostOneWorkerAfterAnother(int loading, int mostSlow) {
+    startWarm(QUOTA, 20);
+    world.time.runFor(30 * SECOND);
+    List<Machine> before = owners();
+    before.getFirst().kill(false);
+    world.time.runFor(SECOND);
+    Map<Machine, Integer> secondsLoading = new HashMap<>();
+    Map<String, Resource> leftOut = new HashMap<>();
+    for (int second = 0; second < 200; second++) {
+      for (Machine owner : owners()) {
+        if (!before.contains(owner) && secondsLoading.merge(owner, 1, Integer::sum) <= loading) {
+          afflict(owner, Ailment.SLOW_DISK, 1);
+        }
+      }
+      leftOut.putAll(slowDuring(1));
+    }
+    assertThat(secondsLoading).isNotEmpty();
+    assertThat(leftOut).hasSize(mostSlow);
+  }
+
   @Test
   void atMostAQuarterOfTheWorkersAreLeftOut() {
     startWarm(100, 8);
