@@ -1,30 +1,29 @@
 package dev.lanternfish.exec.driver;
 
-import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 
 /**
- * How much of the cores the large statements may use: what they can have without making threads
- * queue for a core, and never less than a part. Not thread-safe.
+ * How much processor time the background turns may take. That is all of it until the thread that
+ * sends calls has to queue for a core. It is then cut until that stops, but never below a part, and
+ * raised again by degrees. See journal/spare-cores.md. Not thread-safe.
  */
 final class SpareCores {
-  private static final double LEAST_PART = Double.parseDouble(System.getenv().getOrDefault("X_FLOOR", "0.25"));
+  static final double LEAST_PART = 0.25;
 
-  /** Threads that wait for a core for more than this part of the time that they run are queueing. */
-  private static final double TOLERATED_WAIT = 0.15;
+  /** The part of the time for which the thread that sends calls may wait for a core. */
+  static final double TOLERATED_WAIT = 0.12;
 
-  private static final long REVIEW_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final double CUT = 0.8;
   private static final double RAISE_PART = 0.05;
 
   /** Time that was left unused for longer than this is not made good. */
-  private static final long CREDIT_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+  private static final long CREDIT_NANOS = Duration.ofMillis(30).toNanos();
 
   private final int cores;
   private double spare;
   private long paidUntil;
   private long reviewedAt;
-  private long ranNanos;
-  private long waitedNanos;
+  private long waitedBefore;
 
   SpareCores(int cores, long now) {
     this.cores = cores;
@@ -33,28 +32,29 @@ final class SpareCores {
     reviewedAt = now;
   }
 
-  /** How many turns may compute at once. */
-  int turns() {
-    return (int) Math.ceil(spare);
+  /**
+   * @param waitedNanos how long that thread has waited for a core since it began
+   */
+  void review(long waitedNanos, long now) {
+    boolean queues = waitedNanos - waitedBefore > TOLERATED_WAIT * (now - reviewedAt);
+    double next = queues ? CUT * spare : spare + RAISE_PART * cores;
+    spare = Math.clamp(next, LEAST_PART * cores, (double) cores);
+    waitedBefore = waitedNanos;
+    reviewedAt = now;
+  }
+
+  boolean isLeast() {
+    return spare <= LEAST_PART * cores;
   }
 
   /** Zero or less if a turn may start. */
   long nanosUntilTurn(long now) {
-    return paidUntil - now;
+    return spare < cores ? paidUntil - now : 0;
   }
 
-  /** Counts a turn that has just ended, which ran and waited for a core for so long. */
-  void charge(long ran, long waited, long now) {
-    paidUntil = Math.max(paidUntil, now - CREDIT_NANOS) + (long) (ran / spare);
-    ranNanos += ran;
-    waitedNanos += waited;
-    if (now - reviewedAt >= REVIEW_NANOS) {
-      double next =
-          waitedNanos > TOLERATED_WAIT * ranNanos ? CUT * spare : spare + RAISE_PART * cores;
-      spare = Math.clamp(next, LEAST_PART * cores, (double) cores);
-      reviewedAt = now;
-      ranNanos = 0;
-      waitedNanos = 0;
-    }
+  /** Counts processor time, or gives back what was counted in advance and not used. */
+  void charge(long nanos, long now) {
+    paidUntil =
+        spare < cores ? Math.max(paidUntil, now - CREDIT_NANOS) + (long) (nanos / spare) : now;
   }
 }
