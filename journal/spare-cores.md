@@ -35,6 +35,7 @@ The second was that [nice 10](fair-shares.md#background-threads) was not low eno
 The floor is a quarter of a node's cores, so that a busy neighbour cannot stop the scans. A job's drivers are never slowed, since they feed the calls.
 Only Linux counts a thread's waits. Elsewhere nothing is slowed, as nothing had a lower priority there before.
 
+The second and third options, and the script that sampled the threads, are in the commit "Try SCHED_IDLE for scans, and slowing them by their own waits".
 Four more runs were to show each change alone. Their host was so busy that the sandbox's processors waited for 200 to 900 s in each, and they show nothing.
 
 ## Leaving a crowded worker

@@ -5,6 +5,7 @@ import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.protocol.Message.Heartbeat;
 import dev.lanternfish.net.Peer;
@@ -13,7 +14,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import com.google.common.collect.Sets;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -80,7 +80,10 @@ final class SlowWorkers {
       if (!lags && slow.remove(worker)) {
         restore(worker, "it has recovered", now);
         changed = true;
-      } else if (lags && !slow.contains(worker) && slow.size() < mostSlow(workers) && !isSpared(worker, now)) {
+      } else if (lags
+          && !slow.contains(worker)
+          && slow.size() < mostSlow(workers)
+          && !isSpared(worker, now)) {
         if (record(worker).isHeir(now)) {
           lastSlowHeir = worker;
           lastSlowHeirAt = now;

@@ -100,7 +100,9 @@ final class StallRecord {
     return now - heardAt > LONGEST_PROBATION;
   }
 
-  /** It has become an owner in another's place. One just back from probation gets no time to load. */
+  /**
+   * It has become an owner in another's place. One just back from probation gets no time to load.
+   */
   void inherited(long now) {
     if (now - ownedAt < LOADING) {
       // It was only away for a moment, and has its own shards again.
