@@ -9,6 +9,8 @@ import dev.lanternfish.calls.batch.SharedInputs;
 import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Deferral;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.engine.activity.BatchSpending;
@@ -90,11 +92,10 @@ final class RoundSurveys {
     try {
       for (int tries = 1; !whole; tries++) {
         Instant began = Instant.now();
-        for (DistributedPlan part : plans) {
-          var _ = runSurvey.test(part, new Deferral(flexUntil.toEpochMilli(), true, survey));
-        }
+        boolean ended =
+            pass(plans, new Deferral(flexUntil.toEpochMilli(), true, survey), tries < SURVEY_TRIES);
         listers.addAll(workers());
-        whole = !lost.addAll(silentAmong(Sets.difference(listers, lost), survey));
+        whole = !lost.addAll(silentAmong(Sets.difference(listers, lost), survey)) && ended;
         if (tries == SURVEY_TRIES || !hasTimeFor.test(-BatchWait.secondsUntil(began))) {
           break;
         }
@@ -119,6 +120,22 @@ final class RoundSurveys {
           "may have bought calls live, since a round has at most " + MOST_BATCHES + " batches");
     }
     return withoutRepeats(new RepeatRemoval(survey, round.models(), listings));
+  }
+
+  /** False if a lost worker cut it short. Its plans return rows, so the scheduler cannot replay. */
+  private boolean pass(List<DistributedPlan> plans, Deferral listing, boolean mayRepeat) {
+    try {
+      for (DistributedPlan part : plans) {
+        var _ = runSurvey.test(part, listing);
+      }
+      return true;
+    } catch (SqlException e) {
+      if (e.state() != SqlState.SERIALIZATION_FAILURE || !mayRepeat) {
+        throw e;
+      }
+      scope.tracked().checkNotCancelled();
+      return false;
+    }
   }
 
   private Set<Peer> silentAmong(Set<Peer> workers, Deferral.Survey survey) {

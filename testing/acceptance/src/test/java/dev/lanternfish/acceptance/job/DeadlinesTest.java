@@ -354,8 +354,9 @@ class DeadlinesTest {
         .isCloseTo(stats().bill, within(1e-9));
   }
 
-  @Test
-  void aLostWorkerMakesNoOtherListItsCallsAgain() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLostWorkerMakesNoOtherListItsCallsAgain(boolean afterSomeRows) throws Exception {
     configure(Map.of("batch_stall_every", 1));
     try (FakeModel live =
         FakeModel.start(Map.of("stalled", true, "median", "2ms", "tail_share", 0))) {
@@ -368,6 +369,11 @@ class DeadlinesTest {
           "1 hour",
           "SELECT ai_summarize(ai_summarize(body, model => 'live'), model => 'small') FROM tickets");
       await().atMost(Duration.ofMinutes(1)).until(() -> live.client().stats().arrivals > 0);
+      if (afterSomeRows) {
+        // Rows then trickle through the survey, which can no longer be replayed.
+        live.client().configure(Map.of("stalled", false, "median", "1500ms"));
+        await().atMost(Duration.ofMinutes(1)).until(() -> live.client().stats().answered > 40);
+      }
       CLUSTER.nodes().nodes(Member.Role.WORKER).getFirst().kill();
       live.client().configure(Map.of("stalled", false));
       await().atMost(Duration.ofMinutes(1)).until(() -> requestsAtProvider() > 0);
