@@ -21,6 +21,8 @@ Workers now share about one probe a second. The price is that an idle worker's `
 | Probes | 2.3 | 1.7 |
 | All | 47.3 | 8.0 |
 
+With 20 workers it was 8.2, of which the workers made 1.0. Eighty were not run.
+
 **What remains** is the leader's own: a ledger and its floor, and three reads of the catalog. Takeovers are timed by the first, and the second is how anyone learns of a tool's commit.
 
 **Progress and usage stay in the log.** Each coordinator commits them at most once in 5 s, whatever the number of jobs. With three, that is 1.2 commits a second beside the 50 that a feed may make.
@@ -45,3 +47,14 @@ A login read the catalog, checked the password, and then stored its record. SCRA
 
 If the guess is wrong, the client cannot be asked again, and gets 57P03. That takes a change of that user, in the last second, by a coordinator that is no member. A tool can change only `admin`, whose login therefore reads first.
 Our first version compared whole verifiers. Decoys have random keys, so the error would have told which users exist.
+
+A query's record already went beside its read, but only from its Execute. Now that an Execute shares its Parse's read, the query begins at that Parse (`EarlyStart`). If its Bind then fails, it is recorded as cancelled.
+
+These are the medians and worst of twelve, with the store 200 ms away and three idle coordinators, on a busy machine. The second column also has reads through the leader, which made each read one trip instead of two. The login of `admin` shows that alone.
+
+| Seconds | Before | After |
+|---|---|---|
+| A login | 0.93; 1.56 | 0.23; 0.63 |
+| The login of `admin` | 0.90; 1.92 | 0.45; 0.76 |
+| A cached look-up, as a simple query | 0.67; 1.12 | 0.26; 0.54 |
+| The same with Parse and Execute | 1.48; 1.95 | 0.26; 0.51 |
