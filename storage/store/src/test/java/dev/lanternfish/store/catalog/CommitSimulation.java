@@ -1,5 +1,8 @@
 package dev.lanternfish.store.catalog;
 
+import com.google.common.math.Quantiles;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Supplier;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -44,6 +47,7 @@ final class CommitSimulation {
           case "late-member" -> simulation.lateMember();
           case "late-reader" -> simulation.lateReader();
           case "late-entry" -> simulation.lateEntry();
+          case "locks" -> simulation.locks();
           case "cut" -> simulation.cut();
           case "leader" -> simulation.lostLeader();
           default -> throw new IllegalArgumentException(arguments[0]);
@@ -291,6 +295,53 @@ final class CommitSimulation {
     var _ = time(other, () -> history.lookAfterLoss(origin, other.catalog()));
     world.runUntil(() -> false, ofSeconds(5));
     var _ = time(other, () -> history.checkEnd(other.catalog().snapshot()));
+  }
+
+  /**
+   * Crowds read a store that locks keys, beside a few writers. The leader then falls silent, and
+   * for a while each read must settle the next number.
+   */
+  private void locks() {
+    List<Node> nodes = List.copyOf(startQuietly());
+    cluster.store.locksKeys = true;
+    List<Long> reads = new ArrayList<>();
+    List<Long> commits = new ArrayList<>();
+    var settling = new AtomicBoolean();
+    for (Node node : nodes) {
+      Catalog catalog = node.catalog();
+      Supplier<CatalogSnapshot> read =
+          () -> settling.get() ? catalog.settleAfter(catalog.snapshot()) : catalog.snapshot();
+      for (int i = 0; i < 30; i++) {
+        repeat(node, reads, () -> history.read(read));
+      }
+      for (int way = 0; way < CommitHistory.WAYS; way++) {
+        int chosen = way;
+        repeat(node, commits, () -> history.commit(node, catalog, chosen, () -> false));
+      }
+    }
+    world.runUntil(() -> false, ofSeconds(60));
+    nodes.getFirst().process.kill();
+    settling.set(true);
+    world.runUntil(() -> false, ofSeconds(8));
+    cluster.members.remove(nodes.getFirst());
+    settling.set(false);
+    world.runUntil(() -> false, ofSeconds(60));
+    for (List<Long> times : List.of(reads, commits)) {
+      System.out.printf(
+          "%d in %s ms%n", times.size(), Quantiles.percentiles().indexes(50, 99, 100).compute(times));
+    }
+  }
+
+  private void repeat(Node node, List<Long> millis, Runnable step) {
+    node.process.start(
+        () -> {
+          while (true) {
+            node.process.sleep(world.upTo(ofSeconds(2)));
+            long start = world.now();
+            step.run();
+            millis.add(Duration.ofNanos(world.now() - start).toMillis());
+          }
+        });
   }
 
   /** One coordinator reaches only the store, while the others keep their leader busy. */

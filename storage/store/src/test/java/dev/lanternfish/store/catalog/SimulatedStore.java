@@ -1,5 +1,7 @@
 package dev.lanternfish.store.catalog;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.StoreException;
@@ -29,7 +31,12 @@ final class SimulatedStore {
   /** The share of requests that meet a fault. */
   double faultRate;
 
+  /** Whether requests are slow, and lock their keys with no queue, as on a busy MinIO. */
+  boolean locksKeys;
+
   private final SimulatedWorld world;
+  private final Multiset<String> readLocks = HashMultiset.create();
+  private final Multiset<String> writeLocks = HashMultiset.create();
   private final Set<String> torn = new HashSet<>();
   private final Map<String, Integer> writesOfCell = new HashMap<>();
 
@@ -91,20 +98,39 @@ final class SimulatedStore {
       this.process = process;
     }
 
+    /** One that meets another's lock sleeps, for longer each time, and tries again. */
+    private void holdLock(String key, boolean writes) {
+      if (!locksKeys) {
+        return;
+      }
+      for (int tries = 0;
+          writeLocks.contains(key) || (writes && readLocks.contains(key));
+          tries++) {
+        process.sleep(
+            Duration.ofMillis(250).plus(world.upTo(Duration.ofMillis(100L << Math.min(tries, 5)))));
+      }
+      Multiset<String> locks = writes ? writeLocks : readLocks;
+      Duration work = world.upTo(Duration.ofMillis(world.chance(0.01) ? 2000 : 100));
+      locks.add(key);
+      world.schedule(work, () -> locks.remove(key));
+      process.sleep(work);
+    }
+
     /** A request that has been sent takes effect even if its process is paused or killed. */
     private <T> T request(Supplier<T> effect) {
       if (world.now() < cutUntil) {
         process.sleep(world.upTo(TIMEOUT));
         throw StoreException.unclear("timed out", null);
       }
-      Duration there = faultRate == 0 ? ROUND_TRIP.dividedBy(2) : world.upTo(ROUND_TRIP);
+      Duration oneWay = locksKeys ? Duration.ofMillis(1) : ROUND_TRIP.dividedBy(2);
+      Duration there = faultRate == 0 ? oneWay : world.upTo(ROUND_TRIP);
       if (world.chance(faultRate / 10)) {
         there = world.upTo(TIMEOUT);
       }
       var reply = new CompletableFuture<T>();
       world.schedule(there, () -> reply.complete(effect.get()));
       T result = reply.join();
-      process.sleep(ROUND_TRIP.dividedBy(2));
+      process.sleep(oneWay);
       return result;
     }
 
@@ -138,6 +164,7 @@ final class SimulatedStore {
 
     @Override
     public boolean putIfAbsent(String key, byte[] content) {
+      holdLock(key, true);
       if (entryDelay.isPositive()) {
         Duration delay = entryDelay;
         entryDelay = Duration.ZERO;
@@ -154,6 +181,7 @@ final class SimulatedStore {
 
     @Override
     public boolean swap(String key, @Nullable Cell expected, String value) {
+      holdLock(key, true);
       return write(
           () -> setIf(key, expected, value),
           () -> {
@@ -166,6 +194,7 @@ final class SimulatedStore {
 
     @Override
     public Optional<byte[]> get(String key) {
+      holdLock(key, false);
       return request(
           () ->
               (key.contains("/log/") && fault()) || (torn.contains(key) && world.chance(0.3))
@@ -175,6 +204,7 @@ final class SimulatedStore {
 
     @Override
     public Optional<Cell> cell(String key) {
+      holdLock(key, false);
       return request(() -> fault() ? Optional.empty() : disk.cell(key));
     }
 
