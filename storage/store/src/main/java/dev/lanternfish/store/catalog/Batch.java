@@ -28,14 +28,29 @@ final class Batch implements Proposer {
   static final class Member {
     private final Function<CatalogSnapshot, Change> update;
     private final @Nullable JsonNode addition;
+
+    /** A version that must be followed by an entry, even an empty one, or -1. */
+    private final long settles;
+
     private final CompletableFuture<Verdict> end = new CompletableFuture<>();
 
     /** From the last proposal. It may rest on other changes in the same entry. */
     private @Nullable RuntimeException refusal;
 
     Member(Function<CatalogSnapshot, Change> update, @Nullable JsonNode addition) {
+      this(update, addition, -1);
+    }
+
+    private Member(
+        Function<CatalogSnapshot, Change> update, @Nullable JsonNode addition, long settles) {
       this.update = update;
       this.addition = addition;
+      this.settles = settles;
+    }
+
+    /** Changes nothing, but ends on a later version than the one that was read. */
+    static Member settling(CatalogSnapshot read) {
+      return new Member(_ -> Change.NONE, null, read.version());
     }
 
     /** Blocks until its batch has ended. */
@@ -127,7 +142,8 @@ final class Batch implements Proposer {
         member.refusal = e;
       }
     }
-    return new Proposal(UUID.randomUUID(), all, additions);
+    boolean needsEntry = members.stream().anyMatch(member -> member.settles >= base.version());
+    return new Proposal(UUID.randomUUID(), all, additions, needsEntry);
   }
 
   @Override

@@ -111,9 +111,9 @@ public final class Catalog {
             var _ = other.call(Messages.WRITING, notice);
           }
         });
-    new Leader(writer, reports, roundTrips, sleeper)
-        .serve(colleagues, this::readStore, this::settleHere);
-    var joined = new Follower(colleagues, log, reader, races, reports, roundTrips, sleeper);
+    var watch = new Watch(roundTrips);
+    new Leader(writer, reports, watch, sleeper).serve(colleagues, store, this::readStore);
+    var joined = new Follower(colleagues, log, reader, races, reports, roundTrips, watch);
     joined.listen(turns::noteRival);
     commits.forwardWith(joined);
     follower = joined;
@@ -207,18 +207,19 @@ public final class Catalog {
 
   /** The same, right after a read. Returns the newest catalog. */
   public CatalogSnapshot settleAfter(CatalogSnapshot read) {
-    return follower instanceof Follower via && via.settleAfter(read).isPresent()
-        ? cached()
-        : settleHere(read);
-  }
-
-  /**
-   * An entry that is being made settles as well as an empty one, which would cost it its number.
-   */
-  private CatalogSnapshot settleHere(CatalogSnapshot read) {
-    sleeper.await(writer.whenRoundEnds(), roundTrips.patience());
-    CatalogSnapshot known = cached();
-    return known.version() > read.version() ? known : races.takeNextNumber(read);
+    if (follower == null) {
+      return races.takeNextNumber(read);
+    }
+    // Any entry settles, and an empty one that raced the leader's could cost that its number.
+    try {
+      var _ = Impatience.never(() -> commits.commit(null, Batch.Member.settling(read)));
+    } catch (SqlException e) {
+      // An empty entry is nobody's commit.
+      throw e instanceof OutracedException || e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN
+          ? StoreException.unclear("the store does not answer a write of the catalog", e)
+          : e;
+    }
+    return cached();
   }
 
   /**
@@ -363,7 +364,7 @@ public final class Catalog {
     reader.raiseFloor(floor);
     if (reader.durableFloor() < floor) {
       // Another process wrote that floor to a copy. An entry makes this one write both.
-      settle();
+      var _ = races.takeNextNumber(snapshot());
     }
     log.deleteUpTo(Math.min(floor, reader.durableFloor()), StoreIdentity.recordedAt(cached()));
   }
@@ -380,7 +381,7 @@ public final class Catalog {
    */
   public CatalogSnapshot commit(Function<CatalogSnapshot, Change> update) {
     // This thread may write the entry of other commits too.
-    return Impatience.never(() -> commits.commit(null, null, update));
+    return Impatience.never(() -> commits.commit(null, new Batch.Member(update, null)));
   }
 
   /**
@@ -392,7 +393,8 @@ public final class Catalog {
    *     comes before in the entry except additions, so it must not depend on those
    */
   public CatalogSnapshot add(String key, Object addition, Function<CatalogSnapshot, Change> rest) {
-    return Impatience.never(() -> commits.commit(key, Json.MAPPER.valueToTree(addition), rest));
+    var member = new Batch.Member(rest, Json.MAPPER.valueToTree(addition));
+    return Impatience.never(() -> commits.commit(key, member));
   }
 
   /** A commit lost every race for the log's next number, though it conflicted with nothing. */

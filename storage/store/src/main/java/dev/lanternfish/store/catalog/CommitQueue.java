@@ -41,9 +41,7 @@ final class CommitQueue {
   }
 
   /** See {@link Catalog#commit} and {@link Catalog#add}. */
-  CatalogSnapshot commit(
-      @Nullable String key, @Nullable JsonNode addition, Function<CatalogSnapshot, Change> update) {
-    var member = new Batch.Member(update, addition);
+  CatalogSnapshot commit(@Nullable String key, Batch.Member member) {
     if (join(key, member) instanceof Journey journey) {
       try {
         EntryRace.puttingOffInterrupts(journey::make);

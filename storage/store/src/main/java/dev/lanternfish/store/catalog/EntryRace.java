@@ -109,7 +109,7 @@ final class EntryRace {
       Race race =
           writes.write(
               () -> {
-                reader.expect(entry);
+                reader.awaitLookAhead();
                 Supplier<Optional<Heads>> beside = readHeadsBeside(base);
                 Entry winner = decide(base.version() + 1, entry, false);
                 return new Race(
@@ -122,8 +122,6 @@ final class EntryRace {
     } catch (RuntimeException | Error e) {
       settleBeforeReading(base.version() + 1);
       throw unknownOutcome(SqlException.from(e).getMessage(), e);
-    } finally {
-      reader.expect(null);
     }
   }
 

@@ -35,10 +35,6 @@ import org.slf4j.LoggerFactory;
  */
 final class Follower {
   private static final Logger LOG = LoggerFactory.getLogger(Follower.class);
-  private static final Duration SILENCE = Duration.ofSeconds(1);
-
-  /** A round may wait for a slow colleague, and for the store. */
-  private static final int PATIENCES_FOR_AN_OFFER = 4;
 
   private final Colleagues colleagues;
   private final CatalogLog log;
@@ -58,15 +54,15 @@ final class Follower {
       EntryRace races,
       Reports reports,
       RoundTrips roundTrips,
-      Sleeper clock) {
+      Watch watch) {
     this.colleagues = colleagues;
     this.log = log;
     this.reader = reader;
     this.races = races;
     this.reports = reports;
     this.roundTrips = roundTrips;
-    this.clock = clock;
-    watch = new Watch(clock);
+    clock = roundTrips.clock();
+    this.watch = watch;
   }
 
   /** Takes what is done on hearing that another process has written an entry. */
@@ -92,21 +88,12 @@ final class Follower {
 
   /** A version with every commit acknowledged before the call, if a leader gives one in time. */
   Optional<CatalogSnapshot> read() {
-    return leader().flatMap(leader -> ask(leader, Messages.READ, reader.cached(), 1));
+    return leader().flatMap(this::readThrough);
   }
 
-  /** The same for a version after one that was read. */
-  Optional<CatalogSnapshot> settleAfter(CatalogSnapshot read) {
-    return leader()
-        .flatMap(leader -> ask(leader, Messages.SETTLE, read, 2))
-        .filter(settled -> settled.version() > read.version());
-  }
-
-  private Optional<CatalogSnapshot> ask(
-      Colleague leader, Call<Long, News> call, CatalogSnapshot known, int patiences) {
-    Optional<News> news =
-        watch.await(
-            leader.call(call, known.version()), roundTrips.patience().multipliedBy(patiences));
+  private Optional<CatalogSnapshot> readThrough(Colleague leader) {
+    CatalogSnapshot known = reader.cached();
+    Optional<News> news = watch.awaitLeader(leader, leader.call(Messages.READ, known.version()));
     if (news.isEmpty()) {
       suspect(leader);
       return Optional.empty();
@@ -167,11 +154,11 @@ final class Follower {
 
   private boolean answersInTime(Colleague leader) {
     var reply = leader.call(Messages.READ, reader.cached().version());
-    return watch.await(reply, roundTrips.patience()).isPresent();
+    return watch.awaitLeader(leader, reply).isPresent();
   }
 
   private Response declined() {
-    return new Response(reader.cached().version(), null, reports.pack(Change.NONE), List.of());
+    return new Response(reader.cached().version(), null, reports.pack(Change.NONE), List.of(), false);
   }
 
   /** An offer gets at most one proposal. The thread that made the offer makes that too. */
@@ -193,13 +180,12 @@ final class Follower {
 
     /** Empty if the leader gives no result in time. */
     Optional<Result> await(Colleague leader, CompletableFuture<Result> result) {
-      Duration limit = roundTrips.patience().multipliedBy(PATIENCES_FOR_AN_OFFER);
-      var _ = watch.await(leader, CompletableFuture.anyOf(result, summons), SILENCE, limit);
+      var _ = watch.awaitLeader(leader, CompletableFuture.anyOf(result, summons));
       if (result.isDone() || !summons.isDone()) {
-        return watch.await(result, Duration.ZERO);
+        return Watch.answer(result);
       }
       response.complete(answer(summons.join()));
-      return watch.await(leader, result, SILENCE, limit);
+      return watch.awaitLeader(leader, result);
     }
 
     private Response answer(Summons asked) {
@@ -208,7 +194,7 @@ final class Follower {
                 instanceof CatalogSnapshot base
             && batch.propose(base, reports.unpack(asked.earlier())) instanceof Proposal proposal) {
           Writes change = reports.pack(proposal.change());
-          var answer = new Response(base.version(), proposal.id(), change, proposal.additions());
+          var answer = new Response(base.version(), proposal.id(), change, proposal.additions(), proposal.needsEntry());
           made = new Made(base, proposal);
           return answer;
         }

@@ -1,5 +1,6 @@
 package dev.lanternfish.store.catalog;
 
+import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.Patience;
@@ -26,38 +27,24 @@ import org.slf4j.LoggerFactory;
 final class Leader {
   private static final Logger LOG = LoggerFactory.getLogger(Leader.class);
 
-  /** Every commit in the cluster waits this long for a colleague that has frozen. */
-  private static final Duration SILENCE = Duration.ofMillis(500);
-
   private final LogWriter writer;
   private final Reports reports;
-  private final RoundTrips roundTrips;
+  private final Watch watch;
   private final Sleeper clock;
 
-  Leader(LogWriter writer, Reports reports, RoundTrips roundTrips, Sleeper clock) {
+  Leader(LogWriter writer, Reports reports, Watch watch, Sleeper clock) {
     this.writer = writer;
     this.reports = reports;
-    this.roundTrips = roundTrips;
+    this.watch = watch;
     this.clock = clock;
   }
 
-  /**
-   * @param read reads the store
-   * @param settle returns a version after the one that was read
-   */
-  void serve(
-      Colleagues colleagues,
-      Supplier<CatalogSnapshot> read,
-      UnaryOperator<CatalogSnapshot> settle) {
+  /** Takes the way to read the catalog from the store. */
+  void serve(Colleagues colleagues, ObjectStore store, Supplier<CatalogSnapshot> read) {
     Map<Colleague, Long> skippedAt = new ConcurrentHashMap<>();
     colleagues.answer(Messages.PING, (_, _) -> true);
     colleagues.answer(Messages.READ, (_, known) -> reports.news(read.get(), known));
-    colleagues.answer(
-        Messages.SETTLE,
-        (_, known) -> {
-          CatalogSnapshot newest = read.get();
-          return reports.news(newest.version() > known ? newest : settle.apply(newest), known);
-        });
+    colleagues.answer(Messages.PING_STORE, (_, _) -> store.get(CatalogLog.entryKey(1)).isPresent());
     colleagues.answer(
         Messages.OFFER,
         (origin, offer) -> {
@@ -123,9 +110,7 @@ final class Leader {
       }
       var summons = new Summons(offer.id(), reports.news(base, known), reports.pack(earlier));
       Response response =
-          new Watch(clock)
-              .await(origin, origin.call(Messages.PROPOSE, summons), SILENCE, roundTrips.patience())
-              .orElse(null);
+watch.awaitFollower(origin, origin.call(Messages.PROPOSE, summons)).orElse(null);
       if (response == null) {
         skippedAt.put(origin, clock.nanoTime());
         skipped = true;
@@ -137,7 +122,7 @@ final class Leader {
       }
       known = base.version();
       return new Proposal(
-          response.proposal(), reports.unpack(response.change()), response.additions());
+          response.proposal(), reports.unpack(response.change()), response.additions(), response.needsEntry());
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.lanternfish.store.catalog;
 
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.core.SqlException;
@@ -58,8 +59,10 @@ final class LogReader {
   /** When the store last showed this process which version is the newest, or null. */
   private volatile @Nullable Long confirmedAt;
 
-  /** The entry that this process is writing, if any. */
-  private volatile @Nullable UUID expected;
+  /** Whether this process is about to write the next entry, and so finds out if a rival has. */
+  private volatile boolean writing;
+
+  private volatile CompletableFuture<?> lastLookAhead = CompletableFuture.completedFuture(null);
 
   record Raise(long version, @Nullable Instant at) {}
 
@@ -110,16 +113,15 @@ final class LogReader {
     if (!store.isRemote() || !isDurable(known) || isBehindHead(known)) {
       return false;
     }
-    UUID own = expected;
-    CompletableFuture<Optional<Entry>> next =
-        CompletableFuture.supplyAsync(
-            () -> log.read(known.version() + 1), Thread::startVirtualThread);
+    CompletableFuture<Optional<Entry>> next = CompletableFuture.completedFuture(Optional.empty());
+    if (!writing) {
+      next =
+          CompletableFuture.supplyAsync(
+              () -> log.read(known.version() + 1), Thread::startVirtualThread);
+      lastLookAhead = next;
+    }
     try {
-      return headsAt(known).isPresent()
-          && next.get()
-              .map(Entry::id)
-              .filter(id -> !id.equals(own) && !id.equals(expected))
-              .isEmpty();
+      return headsAt(known).isPresent() && next.get().isEmpty();
     } catch (ExecutionException e) {
       return requireClear(SqlException.from(e.getCause() instanceof Throwable cause ? cause : e));
     } catch (SqlException e) {
@@ -154,9 +156,14 @@ final class LogReader {
     return heads;
   }
 
-  /** Says which entry this process is about to write, so that a read need not finish it. */
-  void expect(@Nullable Entry own) {
-    expected = own == null ? null : own.id();
+  /** A distributed MinIO makes a write sleep for 250 ms or more if it meets a read of its key. */
+  void noteWriting(boolean now) {
+    writing = now;
+  }
+
+  /** Waits briefly for a read of the next entry's key, for the same reason. */
+  void awaitLookAhead() {
+    roundTrips.clock().await(lastLookAhead, roundTrips.times(2, Duration.ZERO));
   }
 
   /**

@@ -55,8 +55,6 @@ final class LogWriter {
   /** Null unless this process has colleagues. */
   private volatile @Nullable Consumer<CatalogSnapshot> announce;
 
-  private volatile CompletableFuture<Void> roundEnd = CompletableFuture.completedFuture(null);
-
   /** How the last round ended. Guarded by the writing lock. */
   private LastRound last = LastRound.OTHER;
 
@@ -90,11 +88,6 @@ final class LogWriter {
     announce = colleagues;
   }
 
-  /** Completes when the present attempt at an entry is over, if there is one. */
-  CompletableFuture<Void> whenRoundEnds() {
-    return roundEnd;
-  }
-
   /** Returns once the proposer has heard its last verdict. This thread may write for others too. */
   void serve(Proposer proposer) {
     unfinished.add(proposer);
@@ -120,7 +113,6 @@ final class LogWriter {
             .sorted(Comparator.comparing(member -> member.key() != null))
             .toList();
     var round = new Round(members);
-    roundEnd = new CompletableFuture<>();
     Verdict verdict;
     try {
       verdict = round.run();
@@ -130,7 +122,7 @@ final class LogWriter {
       SqlException error = SqlException.from(e);
       verdict = new Failed(round.sent ? EntryRace.unknownOutcome(error.getMessage(), e) : error);
     }
-    roundEnd.complete(null);
+    reader.noteWriting(false);
     for (Proposer member : members.reversed()) {
       if (member.hear(round.leftOut.getOrDefault(member, verdict))) {
         waiting.addFirst(member);
@@ -147,6 +139,7 @@ final class LogWriter {
     private final List<UUID> proposals = new ArrayList<>();
     private final Map<String, List<JsonNode>> additions = new LinkedHashMap<>();
     private Change changes = Change.NONE;
+    private boolean needsEntry;
     private boolean sent;
 
     /** Whether the base is from a read that began after the last of the commits did. */
@@ -163,9 +156,10 @@ final class LogWriter {
         last = LastRound.HAD_OLD_BASE;
         return new Again();
       }
-      if (changes.isEmpty() && additions.isEmpty()) {
+      if (changes.isEmpty() && additions.isEmpty() && !needsEntry) {
         return proposals.isEmpty() || isNewest(base) ? new Stands(base) : new Again();
       }
+      reader.noteWriting(true);
       if (!combine(base)) {
         return new Again();
       }
@@ -230,6 +224,7 @@ final class LogWriter {
         switch (member.propose(base, changes)) {
           case Proposal proposal -> {
             proposals.add(proposal.id());
+            needsEntry |= proposal.needsEntry();
             changes = changes.and(proposal.change());
             if (member.key() instanceof String key && !proposal.additions().isEmpty()) {
               additions.computeIfAbsent(key, _ -> new ArrayList<>()).addAll(proposal.additions());

@@ -19,9 +19,6 @@ final class Messages {
   /** Sends the asker's version. The reply is from a read that began after it arrived. */
   static final Call<Long, News> READ = new Call<>("catalog.read", Long.class, News.class);
 
-  /** The same, but the reply is of a later version, even if that takes an empty entry. */
-  static final Call<Long, News> SETTLE = new Call<>("catalog.settle", Long.class, News.class);
-
   static final Call<News, Boolean> LEARN = new Call<>("catalog.learn", News.class, Boolean.class);
 
   static final Call<WritePriority.Notice, Boolean> WRITING =
@@ -29,6 +26,10 @@ final class Messages {
 
   static final Call<Boolean, Boolean> PING =
       new Call<>("catalog.ping", Boolean.class, Boolean.class);
+
+  /** Answered once the store has answered a request for a key that no commit writes. */
+  static final Call<Boolean, Boolean> PING_STORE =
+      new Call<>("catalog.ping-store", Boolean.class, Boolean.class);
 
   /**
    * A confirmed version, with the entries that lead to it as far back as is needed and known.
@@ -62,7 +63,7 @@ final class Messages {
    * @param version the newest that the sender has
    * @param proposal null if the sender declines
    */
-  record Response(long version, @Nullable UUID proposal, Writes change, List<JsonNode> additions) {}
+  record Response(long version, @Nullable UUID proposal, Writes change, List<JsonNode> additions, boolean needsEntry) {}
 
   /** As {@link Proposer.Verdict}. */
   enum Outcome {

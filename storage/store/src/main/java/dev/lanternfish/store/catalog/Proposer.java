@@ -14,8 +14,9 @@ interface Proposer {
    * What the commits make of one catalog. It is valid only for the entry that follows that.
    *
    * @param additions to the proposer's key
+   * @param needsEntry whether the entry must be written even if it changes nothing
    */
-  record Proposal(UUID id, Change change, List<JsonNode> additions) implements Reply {
+  record Proposal(UUID id, Change change, List<JsonNode> additions, boolean needsEntry) implements Reply {
     boolean isEmpty() {
       return change.isEmpty() && additions.isEmpty();
     }

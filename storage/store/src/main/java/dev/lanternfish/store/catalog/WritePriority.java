@@ -126,13 +126,13 @@ final class WritePriority {
     }
   }
 
-  /** A long write may be lost or starved, so reads are held back for half of its time. */
+  /** A long write may be lost, so those who wait get one shared read at the end of each hold. */
   private void holdUntil(CompletableFuture<Void> done) {
     if (!done.isDone()) {
       UUID hold = UUID.randomUUID();
       announce(new Notice(hold, false, durableVersion()));
       var _ = done.thenRun(() -> announce(new Notice(hold, true, durableVersion())));
-      after(longestHold().multipliedBy(2), () -> holdUntil(done));
+      after(longestHold(), () -> holdUntil(done));
     }
   }
 
