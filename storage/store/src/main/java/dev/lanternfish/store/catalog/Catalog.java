@@ -209,6 +209,8 @@ public final class Catalog {
   public CatalogSnapshot settleAfter(CatalogSnapshot read) {
     if (follower == null) {
       return races.takeNextNumber(read);
+    } else if (cached().version() > read.version()) {
+      return cached();
     }
     // Any entry settles, and an empty one that raced the leader's could cost that its number.
     try {

@@ -1,5 +1,7 @@
 package dev.lanternfish.store.catalog;
 
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.Json;
 import java.util.Collections;
@@ -9,7 +11,7 @@ import java.util.TreeMap;
 
 /** Puts and deletes that take effect together. Immutable: each method returns a new change. */
 public final class Change {
-  public static final Change NONE = new Change(new TreeMap<>());
+  public static final Change NONE = new Change(TreePMap.empty());
 
   /**
    * The start of keys that a full catalog still takes, since every commit needs them. Their writer
@@ -17,9 +19,9 @@ public final class Change {
    */
   public static final String UNCOUNTED = "uncounted-";
 
-  private final SortedMap<String, Optional<JsonNode>> writes;
+  private final PSortedMap<String, Optional<JsonNode>> writes;
 
-  Change(SortedMap<String, Optional<JsonNode>> writes) {
+  private Change(PSortedMap<String, Optional<JsonNode>> writes) {
     this.writes = writes;
   }
 
@@ -34,23 +36,19 @@ public final class Change {
 
   /** This change and then the other. */
   public Change and(Change other) {
-    SortedMap<String, Optional<JsonNode>> both = new TreeMap<>(writes);
-    both.putAll(other.writes);
-    return new Change(both);
+    return isEmpty() ? other : new Change(writes.plusAll(other.writes));
   }
 
   /** The new value of each key; empty for a delete. */
   public SortedMap<String, Optional<JsonNode>> writes() {
-    return Collections.unmodifiableSortedMap(writes);
+    return writes;
   }
 
   public boolean isEmpty() {
     return writes.isEmpty();
   }
 
-  private Change with(String key, Optional<JsonNode> value) {
-    SortedMap<String, Optional<JsonNode>> more = new TreeMap<>(writes);
-    more.put(key, value);
-    return new Change(more);
+  Change with(String key, Optional<JsonNode> value) {
+    return new Change(writes.plus(key, value));
   }
 }

@@ -74,9 +74,11 @@ record Entry(
   }
 
   static Change changeOf(List<Write> writes) {
-    SortedMap<String, Optional<JsonNode>> values = new TreeMap<>();
-    writes.forEach(write -> values.put(write.key(), write.newValue()));
-    return new Change(values);
+    Change all = Change.NONE;
+    for (Write write : writes) {
+      all = all.with(write.key(), write.newValue());
+    }
+    return all;
   }
 
   CatalogSnapshot applyTo(CatalogSnapshot before) {
