@@ -14,10 +14,13 @@ import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Change;
+import dev.lanternfish.store.catalog.Colleagues;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiFunction;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -46,9 +49,29 @@ class LostCoordinatorTest {
   @AutoClose private final ScriptedCoordinator first = new ScriptedCoordinator("first", store);
   @AutoClose private final ScriptedCoordinator second = new ScriptedCoordinator("second", store);
 
+  /** As one does that has passed over its leader. CommitSimulationTest loses forwarded commits. */
+  private static void writeOwnEntries(ScriptedCoordinator coordinator) {
+    coordinator.catalog.join(
+        new Colleagues() {
+          @Override
+          public List<Colleague> others() {
+            return List.of();
+          }
+
+          @Override
+          public List<Colleague> seniors() {
+            return List.of();
+          }
+
+          @Override
+          public <Q, R> void answer(Call<Q, R> call, BiFunction<Colleague, Q, R> handler) {}
+        });
+  }
+
   @Test
   void itsCommitThatIsStillOnItsWayCanNoLongerLand() throws Exception {
     first.joinAndStart(second);
+    writeOwnEntries(second);
     var _ =
         CompletableFuture.runAsync(
             () -> second.catalog.commit(_ -> Change.NONE.put("late", "write")),
@@ -66,6 +89,7 @@ class LostCoordinatorTest {
   void itsCommitCannotLandOnceAStatementHasMissedIt() throws Exception {
     first.lead(second);
     first.run("DROP SCHEMA IF EXISTS absent");
+    writeOwnEntries(second);
     var _ =
         CompletableFuture.runAsync(
             () -> second.catalog.commit(_ -> Change.NONE.put("late", "write")),
@@ -104,6 +128,7 @@ class LostCoordinatorTest {
     try (var writer = new ScriptedCoordinator("writer", failing)) {
       first.joinAndStart(writer);
       await().atMost(Duration.ofMinutes(1)).until(writer::seesAnother);
+      writeOwnEntries(writer);
       armed.set(true);
       assertThatThrownBy(() -> writer.run("CREATE SCHEMA late"))
           .hasMessageContaining("may or may not");

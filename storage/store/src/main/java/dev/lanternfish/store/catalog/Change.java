@@ -1,13 +1,11 @@
 package dev.lanternfish.store.catalog;
 
-import org.pcollections.PSortedMap;
-import org.pcollections.TreePMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.Json;
-import java.util.Collections;
 import java.util.Optional;
 import java.util.SortedMap;
-import java.util.TreeMap;
+import org.pcollections.PSortedMap;
+import org.pcollections.TreePMap;
 
 /** Puts and deletes that take effect together. Immutable: each method returns a new change. */
 public final class Change {

@@ -1,13 +1,11 @@
 package dev.lanternfish.store.catalog;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.store.Patience;
 import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.catalog.Colleagues.Colleague;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 

@@ -2,7 +2,6 @@ package dev.lanternfish.store.catalog;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.Sleeper;
-import dev.lanternfish.store.catalog.Colleagues.Call;
 import dev.lanternfish.store.catalog.Colleagues.Colleague;
 import dev.lanternfish.store.catalog.Messages.News;
 import dev.lanternfish.store.catalog.Messages.Offer;
@@ -17,7 +16,6 @@ import dev.lanternfish.store.catalog.Proposer.Proposal;
 import dev.lanternfish.store.catalog.Proposer.Stands;
 import dev.lanternfish.store.catalog.Proposer.Verdict;
 import io.micrometer.core.instrument.Metrics;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -158,7 +156,8 @@ final class Follower {
   }
 
   private Response declined() {
-    return new Response(reader.cached().version(), null, reports.pack(Change.NONE), List.of(), false);
+    return new Response(
+        reader.cached().version(), null, reports.pack(Change.NONE), List.of(), false);
   }
 
   /** An offer gets at most one proposal. The thread that made the offer makes that too. */
@@ -194,7 +193,13 @@ final class Follower {
                 instanceof CatalogSnapshot base
             && batch.propose(base, reports.unpack(asked.earlier())) instanceof Proposal proposal) {
           Writes change = reports.pack(proposal.change());
-          var answer = new Response(base.version(), proposal.id(), change, proposal.additions(), proposal.needsEntry());
+          var answer =
+              new Response(
+                  base.version(),
+                  proposal.id(),
+                  change,
+                  proposal.additions(),
+                  proposal.needsEntry());
           made = new Made(base, proposal);
           return answer;
         }

@@ -1,8 +1,8 @@
 package dev.lanternfish.store.catalog;
 
-import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Patience;
 import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.catalog.Colleagues.Colleague;
@@ -11,11 +11,9 @@ import dev.lanternfish.store.catalog.Messages.Outcome;
 import dev.lanternfish.store.catalog.Messages.Response;
 import dev.lanternfish.store.catalog.Messages.Result;
 import dev.lanternfish.store.catalog.Messages.Summons;
-import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -110,7 +108,7 @@ final class Leader {
       }
       var summons = new Summons(offer.id(), reports.news(base, known), reports.pack(earlier));
       Response response =
-watch.awaitFollower(origin, origin.call(Messages.PROPOSE, summons)).orElse(null);
+          watch.awaitFollower(origin, origin.call(Messages.PROPOSE, summons)).orElse(null);
       if (response == null) {
         skippedAt.put(origin, clock.nanoTime());
         skipped = true;
@@ -122,7 +120,10 @@ watch.awaitFollower(origin, origin.call(Messages.PROPOSE, summons)).orElse(null)
       }
       known = base.version();
       return new Proposal(
-          response.proposal(), reports.unpack(response.change()), response.additions(), response.needsEntry());
+          response.proposal(),
+          reports.unpack(response.change()),
+          response.additions(),
+          response.needsEntry());
     }
 
     @Override

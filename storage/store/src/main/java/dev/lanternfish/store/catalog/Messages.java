@@ -63,7 +63,12 @@ final class Messages {
    * @param version the newest that the sender has
    * @param proposal null if the sender declines
    */
-  record Response(long version, @Nullable UUID proposal, Writes change, List<JsonNode> additions, boolean needsEntry) {}
+  record Response(
+      long version,
+      @Nullable UUID proposal,
+      Writes change,
+      List<JsonNode> additions,
+      boolean needsEntry) {}
 
   /** As {@link Proposer.Verdict}. */
   enum Outcome {

@@ -16,7 +16,8 @@ interface Proposer {
    * @param additions to the proposer's key
    * @param needsEntry whether the entry must be written even if it changes nothing
    */
-  record Proposal(UUID id, Change change, List<JsonNode> additions, boolean needsEntry) implements Reply {
+  record Proposal(UUID id, Change change, List<JsonNode> additions, boolean needsEntry)
+      implements Reply {
     boolean isEmpty() {
       return change.isEmpty() && additions.isEmpty();
     }

@@ -47,7 +47,8 @@ final class Watch {
    */
   <R> Optional<R> awaitLeader(Colleague leader, CompletableFuture<R> reply) {
     Duration patience = roundTrips.patience();
-    if (await(new Check(leader, Messages.PING), reply, SILENCE_OF_A_LEADER, patience.dividedBy(2))) {
+    if (await(
+        new Check(leader, Messages.PING), reply, SILENCE_OF_A_LEADER, patience.dividedBy(2))) {
       await(
           new Check(leader, Messages.PING_STORE),
           reply,

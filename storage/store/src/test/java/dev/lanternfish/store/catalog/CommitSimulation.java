@@ -1,21 +1,21 @@
 package dev.lanternfish.store.catalog;
 
-import com.google.common.math.Quantiles;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Supplier;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.math.Quantiles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.catalog.SimulatedCluster.Node;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /** The runs of {@link CommitSimulationTest}. Its arguments are a scenario and a range of seeds. */
@@ -326,9 +326,11 @@ final class CommitSimulation {
     cluster.members.remove(nodes.getFirst());
     settling.set(false);
     world.runUntil(() -> false, ofSeconds(60));
+    assertThat(Quantiles.median().compute(commits)).as("a commit's median ms").isLessThan(600);
     for (List<Long> times : List.of(reads, commits)) {
       System.out.printf(
-          "%d in %s ms%n", times.size(), Quantiles.percentiles().indexes(50, 99, 100).compute(times));
+          "%d in %s ms%n",
+          times.size(), Quantiles.percentiles().indexes(50, 99, 100).compute(times));
     }
   }
 

@@ -39,6 +39,11 @@ class CommitSimulationTest {
     simulate("leader", 10);
   }
 
+  @Test
+  void crowdsOfReadersStarveNoCommitOnAStoreThatLocksItsKeys() throws Exception {
+    simulate("locks", 2);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"pruned", "late-head", "late-entry", "late-member", "late-reader"})
   void aCoincidenceThatSeedsRarelyReachFoolsNobody(String scenario) throws Exception {
