@@ -209,6 +209,9 @@ public final class QuotedMail {
     int subject = -1;
     boolean hasDate = false;
     for (int lines = 0; lines < LINES_OF_A_HEADER && !isBlank(field); lines++) {
+      if (lines > 0 && is(FROM, field)) {
+        break;
+      }
       subject = is(SUBJECT, field) ? field : subject;
       hasDate |= is(DATE, field);
       field = after(field);

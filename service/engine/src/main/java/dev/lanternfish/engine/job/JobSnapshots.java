@@ -199,6 +199,11 @@ final class JobSnapshots {
   }
 
   static ConflictException changed(TableName table) {
+    if (table.schema().isEmpty()) {
+      // No statement can name the table of a view's kept answers.
+      return new ConflictException(
+          "another refresh changed the view's kept answers while the job ran");
+    }
     return new ConflictException(
         "table \"%s\" was dropped, renamed or altered while the job ran".formatted(table));
   }

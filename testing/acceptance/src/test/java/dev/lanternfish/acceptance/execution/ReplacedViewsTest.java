@@ -211,6 +211,25 @@ class ReplacedViewsTest {
   }
 
   @Test
+  void aJobThatLosesItsKeptAnswersSaysSo() throws Exception {
+    sql.run(REPLACE + "SELECT id, ai_summarize(body) AS gist FROM notes");
+    sql.run(
+        REPLACE
+            + "SELECT id, ai_summarize(body, instructions => 'Be brief.') AS gist FROM notes WITH NO DATA");
+    sql.run(KEEP);
+    cluster.gateway().configure(Map.of("stalled", true));
+    try {
+      sql.run("SUBMIT JOB picky AS " + KEEP + " EXCEPT WHERE id = 1");
+      sql.run(KEEP + " EXCEPT WHERE false");
+    } finally {
+      cluster.gateway().configure(Map.of("stalled", false));
+    }
+    assertThatThrownBy(() -> sql.run("WAIT FOR JOB picky"))
+        .hasMessageContaining("another refresh changed the view's kept answers");
+    sql.run("DROP JOB picky");
+  }
+
+  @Test
   void aReplacingJobGoesOnAfterARefreshOvertakesIt() throws Exception {
     sql.run(REPLACE + "SELECT id FROM notes");
     String query = "SELECT ai_summarize(body) AS gist, id FROM notes";
