@@ -32,6 +32,8 @@ A call that the late owner has is withdrawn, and not raced. If it was sent, its 
 - I first left out look-ups that a prompt owner holds. On those machines a new owner fell minutes behind on its reads of stored answers, and queries sat at 99 rows of 100. The owner now says so after 2 s, and the asker takes the call back, which needs no hedge.
   The owner does not decide that itself: only the asker sees whether the question is new. Otherwise every first query on cold workers would buy its stored answers again.
 
+Five planted mistakes were each caught: a row that gets its owner's result and not the table's, rows that are not held, hedges beyond the slack, a substitute that stores, and substitutes for stored answers.
+
 ## Fewer owners, fewer messages
 Eight owners lose about a second of quota when one dies, so more buy little. Beyond eight there is now one for each 2,000 requests/s: 30 at 60,000, where there were 80.
 A query of 100 calls then visits 29 and not 57. I first chose 4,000, from the 52 µs that a call takes on one large machine. On 80 machines of two cores it took about 150 µs, and the texts' bytes called for 37 owners anyway.
@@ -63,3 +65,7 @@ and a piece cannot be smaller than a split. Fewer lanes would cut that in propor
 ## Restarts
 A worker that joins a busy cluster makes up to 20,000 calls to a stub on its loopback address, beginning within the 5 s in which it owns nothing anyway. So does an idle worker once a quota is large, which benchmarks that start their clocks later do not count. Giving it a small share first would warm the real paths, but moves shards several times.
 With no homes to hand over, a draining worker would have left at once, so it now waits for its open requests. [Z2024](bugs/Z2024-hand-over-sends-open-calls-again.md) has the coordinator's part.
+
+One small `bench night --faults ROLLING_RESTART` ran at 5,000 requests/s, with 11 nodes on 8 cores of a machine at a load of 60. Four workers were restarted. None of 522 queries failed, and the job paid for 176 answers more than its 504,898.
+It lost 53 s of quota in 171 s, with a p99 of 8.8 s, but used only 53% to 70% before the first restart too. **The warm-up's gain, and that of pacing the replay, were not measured by themselves.**
+Each worker drained for its full 25 s, waiting for a job's piece that was then done again anyway.

@@ -20,6 +20,9 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FrozenOwnersTest {
   private static final long TOKENS = 1000;
 
+  /** Each owner that wakes adds late requests, so this has more than a cluster would choose. */
+  private static final OwnerCount MANY_OWNERS = new OwnerCount(500);
+
   private World world;
 
   @ParameterizedTest
@@ -291,7 +294,7 @@ class FrozenOwnersTest {
   }
 
   private void start(long seed, Quota quota, int workers) {
-    world = new World(seed, Bug.NONE, OwnerCount.DEFAULT, quota);
+    world = new World(seed, Bug.NONE, MANY_OWNERS, quota);
     world.start(1, workers);
     world.time.runFor(2 * SECOND);
     Sender.install(world, () -> TOKENS, MILLISECOND);
