@@ -78,6 +78,9 @@ No test here had replayed a job against runs on a slow store. There were five ca
 | Each such reply made the asker load again, one load after another | Waiting loads share one pass |
 | A small statement's look-up joined a job's batch, and waited for all of it | It has reads and places of its own |
 
+One new worker looked up 100,000 of a run's 1.6 million answers on a store in memory 100 ms away, and 100 more a second later, twice on a busy machine.
+The reads fell from 3,164 to 445, and the small look-up from 2.9 s to 0.4 and 0.8 s. That was with 56 reads at once, where there are now 32 stretches and 96 pages.
+
 A read is still not dropped when its shard moves away.
 
 ## What it costs, and what is left
@@ -85,5 +88,5 @@ A read is still not dropped when its shard moves away.
 - One busy worker now makes three requests a second for each model, where it made one: the segment, the version, and the listing that confirms it.
 - While the manifest's writer hangs, a buyer waits 2 s before it uploads by itself. So the loss of a buyer and its replica can then cost three seconds of answers.
 - A new owner reads each segment that is not merged yet, and the index of each run in its shards. Those reads still grow with the owners, and do not go through the shared cache.
-- A wiped owner of 40 million answers needs about 3,600 reads for 3,000 texts, by calculation. At 30 ms and 64 at once, those alone took 1.7 s. A directory now takes one read where it took two. Letting 96 through the store's gate was tried, unmeasured, and taken back, since a test holds a bucket to 64.
+- A wiped owner of 40 million answers needs about 3,600 reads for 3,000 texts, by calculation. At 30 ms and 96 at once, those alone take 1.1 s, and a new JVM's first query 0.8 s. A directory now takes one read where it took two. Its target of 3 s is not shown: six runs on idle cores were cut off before they had stored the answers, and one on an overloaded machine, before that change, took 9.5 s. Widening the store's gate was a wrong guess, since answers do not pass it.
 - [Z2027](bugs/Z2027-no-calls-after-one-of-80-workers-dies.md) and [Z2036](bugs/Z2036-slow-search-after-a-restart.md) fit the old listings, but neither was ever reproduced, so nothing shows that they have ended.

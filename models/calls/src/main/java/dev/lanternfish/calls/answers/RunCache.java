@@ -16,14 +16,20 @@ import org.slf4j.LoggerFactory;
 final class RunCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RunCache.class);
 
-  /** Fewer than the store's gate lets through, so that small statements always find a place. */
-  private static final int READS_AT_ONCE = 56;
+  /**
+   * How many reads may be open. Those of stretches are fewer, since each takes a megabyte of heap.
+   */
+  record Slots(Semaphore pages, Semaphore stretches) {
+    Slots(int pages, int stretches) {
+      this(new Semaphore(pages, true), new Semaphore(stretches, true));
+    }
+  }
 
   private static final Duration LATELY = Duration.ofMinutes(5);
 
   final Path folder;
-  final Semaphore reads = new Semaphore(READS_AT_ONCE, true);
-  final Semaphore smallReads = new Semaphore(READS_AT_ONCE, true);
+  final Slots reads = new Slots(96, 32);
+  final Slots smallReads = new Slots(64, 32);
   private final ObjectStore store;
   private final Manifests manifests;
   private final Map<Long, Runs> namespaces = new ConcurrentHashMap<>();

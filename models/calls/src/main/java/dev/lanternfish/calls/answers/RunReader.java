@@ -96,7 +96,10 @@ final class RunReader implements AutoCloseable {
    *     have
    */
   void read(
-      List<CallKey> keys, Semaphore slots, Consumer<Entry> found, BiConsumer<CallKey, Long> lost) {
+      List<CallKey> keys,
+      RunCache.Slots slots,
+      Consumer<Entry> found,
+      BiConsumer<CallKey, Long> lost) {
     RunCopy open = open();
     RunDirectory directory = open.directory;
     Map<Integer, List<CallKey>> byPage = new HashMap<>();
@@ -106,7 +109,7 @@ final class RunReader implements AutoCloseable {
           .add(key);
     }
     byPage.remove(-1);
-    fetchBlocks(open, byPage.keySet().stream().map(directory.pages::get), slots);
+    fetchBlocks(open, byPage.keySet().stream().map(directory.pages::get), slots.pages());
     Predicate<CallKey> settledHere =
         key -> {
           Entry entry = open.find(key);
@@ -119,7 +122,7 @@ final class RunReader implements AutoCloseable {
     byPage.values().removeIf(List::isEmpty);
     Concurrently.forEach(
         byPage.keySet().stream().collect(groupingBy(directory::stretchOf)).entrySet(),
-        slots,
+        slots.stretches(),
         stretch -> {
           // Another look-up may be fetching the same pages, or have done so meanwhile.
           Lock lock = fetchingPages.get(stretch.getKey());
@@ -139,7 +142,7 @@ final class RunReader implements AutoCloseable {
     byPage.values().removeIf(List::isEmpty);
     Concurrently.forEach(
         byPage.entrySet(),
-        slots,
+        slots.pages(),
         page -> {
           page.getValue().removeIf(settledHere);
           Set<CallKey> wanted = new HashSet<>(page.getValue());

@@ -286,7 +286,7 @@ final class Runs implements AutoCloseable {
   }
 
   private Map<CallKey, Stored> read(
-      Set<CallKey> keys, Map<CallKey, Stored> known, Semaphore slots) {
+      Set<CallKey> keys, Map<CallKey, Stored> known, RunCache.Slots slots) {
     while (true) {
       View tried = view;
       try {
@@ -312,7 +312,7 @@ final class Runs implements AutoCloseable {
   }
 
   private static Map<CallKey, Stored> read(
-      View view, Set<CallKey> keys, Map<CallKey, Stored> known, Semaphore slots) {
+      View view, Set<CallKey> keys, Map<CallKey, Stored> known, RunCache.Slots slots) {
     ListMultimap<RunReader, CallKey> wanted = ArrayListMultimap.create();
     for (CallKey key : keys) {
       view.byShard().get(key.shard()).stream()
