@@ -16,7 +16,21 @@ A footer counts as `data`, since a request does not say where its file ends; the
 
 ## What it shows, before any change
 
-[The benchmark's figures](../docs/internals/storage-benchmarks.md#requests-to-the-store) are of 55d2524b. They agree with the relay's: the workload makes 2.7 to 2.9 times as many requests on 24 workers as on 4.
+These are the ranges of six runs of [the benchmark](../docs/internals/storage-benchmarks.md#requests-to-the-store) at 55d2524b, on 32 idle cores.
+
+| requests for | 4 workers | 24 workers |
+|---|---|---|
+| one scan of every text, with cold caches | 210 to 219 | 227 to 239 |
+| the same scan again | 31 to 66 | 111 to 184 |
+| 30 such scans at once, with cold caches | 1,807 to 1,971 | 2,310 to 2,806 |
+| one estimate, once the table has been read | 57 to 67 | 345 to 363 |
+| 30 queries with calls and `LIMIT 100` | 1,003 to 1,104 | 1,967 to 2,019 |
+| a job of 250,000 rows | 920 to 953 | 1,566 to 1,660 |
+| that job again, after a restart | 534 to 603 | 872 to 1,062 |
+| an idle second | 22 to 23 | 31 to 38 |
+| the whole workload | 6,474 to 6,716 | 18,129 to 18,796 |
+
+They agree with the relay's: the workload makes 2.7 to 2.9 times as many requests on 24 workers as on 4.
 
 - **Estimates are 57% to 60% of all requests on 24 workers,** and three quarters of the growth. Thirty of them made 7,200 to 7,800 reads of data, of 55 kB each, though the table had been read twice, and about 1,000 writes of answers.
 - Thirty cold scans make 8.5 to 9.5 times one scan's reads of data on 4 workers, and 11.6 to 15.4 times on 24. So most of that is no matter of workers: on a single worker, four scans at once read 24.6 MB where one read 6.7.

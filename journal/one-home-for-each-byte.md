@@ -29,9 +29,12 @@ Serving costs a look-up about 2 to 9 ms, for its round trips to the home.
 
 | Change | Before | After | How |
 |---|---|---|---|
-| Joining on a node, and homes | 12 to 15 times one scan's reads | 1.0 on 4 and on 8 workers | `bench store-requests`; before on 24 workers, and 9 on 4 |
-| Pages cut from a home's parts | about 250 reads of data for an estimate | none, on 4 and on 8 | the same; before on 24 workers |
+| Joining on a node, and homes | 12 to 15 times one scan's reads | 1.0 on 4 and on 8 workers; 3.5 on 24 that were starved of cores | `bench store-requests`; before on 24 workers, and 9 on 4 |
+| Pages cut from a home's parts | about 250 reads of data for an estimate | none, on 4, 8 or 24 | the same; before on 24 workers. An estimate still makes 37 other requests there, mostly background work |
 | The schema in the task | 47,000 GETs of metadata in the cluster | 337 by workers, for their writers | a night on 80 workers, one run each |
+
+The aim for 24 workers was 1.2, and it was not measured on idle cores. With 24 JVMs on 8 overloaded cores, homes were often silent for over a second, and 160 reads went round them.
+Nor was the whole workload compared between 4 and 24 workers on equal terms.
 
 Joining alone was not measured. Before it, four scans at once on a single worker read 3.7 times one scan's bytes.
 
@@ -64,8 +67,14 @@ The aim was to cost no more than 10%. Scans keep it. By their medians, writes mi
 At first a full home relayed everything, though it kept little. It now declines a range's first miss, which cut the bytes between workers from 3.3 to 2.4 GB in a smaller run of the writes. The rest is relayed because the four writes want the same range within moments.
 The notes of first misses were kept by Caffeine, which holds on to some of a long scan's. Those ranges would be written and evicted in every pass, so the notes now go in order of age.
 
+## Tests
+
+`CachePeersTest` runs the production code over real links and disks, and checks every read against the written rows, while homes are given damaged bytes, stall, lose links, disagree and die.
+Three planted mistakes each failed it: no check by the reader, no joining, and keeping a fetch that outlasts an erasure.
+
 ## What still stands in the way
 
+- A home that is starved of cores looks like a frozen one, so an overloaded cluster asks the store more. Large statements could wait longer than small ones.
 - Pieces of writes and jobs ignore homes, so seven eighths of their bytes cross the network on 8 workers. A piece is a run of neighbouring files, which have different homes.
 - A vector index's codes are joined on a node, but each worker that wants them fetches its own. A reader does not know their size, which a request to a home needs.
 - A restart empties a cache, since its key and index die with the process. A worker that is left out as slow makes its files cold meanwhile.
