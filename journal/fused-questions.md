@@ -20,6 +20,15 @@ Only the ten bits of the shard come from the text. A whole word of the key would
 - **Giving up is decided when a request leaves.** It was first decided as calls were queued. A gateway that refused every fused request then got all 1,000 in the queue.
 - **`max_tokens` goes alone,** since a cap on one part of a reply cannot be asked for.
 
+## What it gains
+
+[The benchmark](../docs/internals/benchmarks.md#five-questions-of-each-ticket) has the figures: a fifth of the requests and 23% of the input tokens. Each of its runs on a quota of requests took 7 to 14 s more than the quota needs, in new JVMs and the wait for slow answers.
+That is why short runs miss five times the rows an hour. The worst was 2.7 times, with 60,000 rows at 3,000 requests/s, where the quota needs 14 s and the job took 28.
+
+It was not run on an idle machine, or above 3,000 requests/s. The next limit is likely the text itself, which is still sent to the owner, held and hashed once for each question. One ask with several keys would end that.
+
+A planted mistake that gave parts each other's answers failed `FusedRequestsTest`. Fused answers and confidences came through a backup and its restore, in a run by hand.
+
 ## Not known
 
 No hosted model was asked, so how much fusing changes real answers is not measured. The fake model does not bill a schema's tokens, and a fused schema repeats each instruction. With long instructions and short texts, fusing can therefore cost more at a provider that does.
