@@ -33,7 +33,30 @@ These are round trips, which `CommitSimulationTest` asserts or a relay's log sho
 Versions of the catalog now share their unchanged keys, in a persistent tree. Each change used to copy them all, several times.
 Jobs' progress and usage stayed in the log: they ride in entries that are written anyway.
 
-RESULTS
+## Measurements
+
+[The benchmarks' page](../docs/internals/storage-benchmarks.md#commits-on-a-distant-store) has the runs beside 0.5.0. Fifty writers reach 45 commits a second, four times as many, and miss the target of 50.
+At 200 ms, 0.5.0's runs did not end in the 95 s that they were given, so the comparison is with the 7 s above, from another rig. That limit also cut off the final check of rows in two of the three new runs.
+
+With the leader killed (`--kill-leader`, ten writers, 20 ms), the longest insert took 4.1 s, and 9.9 s in 0.5.0. That is one run each, from cold, on cores that other work had overloaded.
+The target of 200 writers on a distributed MinIO, beside 1,000 readers, has not been measured on idle cores.
+
+`bench faults --network --minio` and four profiles of the history check passed with new seeds, once each, before the next section's changes.
+
+## On 104 machines: going round a slow leader made it slower
+
+The first version gave up on a leader after 12 round trips. On a busy MinIO of 16 machines, followers did so 56 times in one night, and after the leader's death two commits failed after a minute.
+The likely cause is [the locks](commits-before-reads.md): a write that meets a read of its key sleeps. A slow write sent the followers to the store, where their reads kept its key locked for longer. A read in one round trip also leaves no key at rest.
+
+Four changes were made together:
+
+- A follower goes on waiting while the leader shows that it reaches the store, by reading a key that nobody writes.
+- Reads yield for the whole of a slow write, and not half, with one shared read for each hold.
+- The leader does not read the next entry's key while it is about to write it.
+- Settling a lost coordinator's commit joins the leader's next entry. It used to race that from within the same process.
+
+The simulation's store then got such locks, with 90 readers, nine writers and a lost leader. Over four seeds, a commit's median fell from 0.79–0.90 s to 0.43–0.44 s, and the longest from 14.6 s to 7.0 s. A read's median fell from 0.30–0.37 s to 0.19–0.20 s.
+It did not show the minute's stall before the changes, so it does not prove that one cured.
 
 ## Decided while building
 
@@ -41,7 +64,6 @@ RESULTS
 - **One offer gets one proposal.** Retries are new offers. So a late or reordered call can never replace an open proposal.
 - **A commit's function runs on the thread that offered it.** At first it ran on the handler's. That was allowed, but rare before, so a function that takes a lock which its caller holds would have begun to hang.
 - **Turns stayed.** A coordinator that is cut off from a busy leader never wins a race without them: with no pauses, the simulation's could not commit in a minute. The leader now pauses after 32 entries, and after two only beside a rival.
-- **A lost coordinator's last commit is settled through the leader.** Each statement's empty entry would else beat the leader, which first has a snapshot to write.
 - **An append that relies on another table's rows is not grouped,** since it would not see the appends to that table in the same entry.
 - **Reads of a directory stay direct,** as they are quicker than a message.
 
@@ -55,14 +77,14 @@ It found two bugs before any other test did:
 - A refusal that was made on the cached catalog was reported when its entry then failed. Now the failure is.
 - After 08007, a read could miss the commit, which then showed. That is [Z5390](bugs/Z5390-commit-in-doubt-shows-late.md).
 
-Seventeen mistakes were planted. Twenty or thirty seeds caught ten, such as a read from memory, a proposal forgotten at a timeout, and an unknown outcome taken for a failure. The run with a cut-off coordinator caught the removal of turns.
+Seventeen mistakes were planted in the first version. Twenty or thirty seeds caught ten, such as a read from memory, a proposal forgotten at a timeout, and an unknown outcome taken for a failure. The run with a cut-off coordinator caught the removal of turns.
 Staged runs catch the other six, four of which the seeds had missed: no second GET of `head`, a read of one head alone, an acknowledgment after the first swap, a read that joins GETs which were already sent,
 a refusal on a read that began before the commit joined its offer, and a leader that does not settle.
 
 ## What stands in the way
 
 An insert needs a read, its file, a snapshot, the entry and two heads, one after another: six round trips. Under a feed it also waits for the entry that is being written, which makes eight.
-An `UPDATE` or a merge rebases inside the entry, and adds one for everybody.
+An `UPDATE` or a merge rebases inside the entry, and adds one for everybody. Eight would give 50 writers 62 commits a second at 100 ms. The median insert takes ten, and the other two have not been traced.
 
 - Writing the next snapshot during the previous entry's swaps would make an entry every three round trips. It was not built: reads could then use only the GETs beside an entry, and by count an insert would take nine.
 - The file's upload could start beside the read, which saves one when idle and none under a feed. It was not built.

@@ -43,6 +43,11 @@ public final class CommitsBench implements Callable<Integer> {
   @Option(names = "--store-nodes", description = "1, or 4 for a distributed MinIO.")
   int storeNodes = 1;
 
+  @Option(
+      names = "--store-address",
+      description = "One of this machine's. A distributed MinIO refuses 127.0.0.1.")
+  String storeAddress = "127.0.0.1";
+
   @Option(names = "--round-trip-millis", description = "To the store.")
   int roundTripMillis = 100;
 
@@ -73,7 +78,7 @@ public final class CommitsBench implements Callable<Integer> {
   public Integer call() throws Exception {
     try (var scratch = new ScratchCluster(StoreNodes.ENVIRONMENT);
         var server =
-            new StoreNodes(minio, scratch.dir().resolve("minio"), "127.0.0.1", storeNodes)) {
+            new StoreNodes(minio, scratch.dir().resolve("minio"), storeAddress, storeNodes)) {
       NodeConfig.Store near = server.start();
       try (var relay =
           new DistantRelay(requireNonNull(near.s3Endpoint()), Duration.ofMillis(roundTripMillis))) {
