@@ -84,3 +84,42 @@ Three changes that each passed on one machine made this loop together. Only the 
 
 ## The second cluster's question
 3. With new owners that read their shards in bulk, small queries that go round a held look-up, and a leader that does not take loading for sickness, does the night end, with every row right, through the same four faults?
+
+## The night that ended, at c378c919
+The machines were new ones of the same sizes, and the store began with 100 million earlier answers. The faults came at seconds 55, 115, 205 and 295. The leader did not run the job.
+
+**It took 568.5 s, and the limit is 502 s,** so 1.13 times the limit. The limit is the 25.2 million new inputs and the other statements' 2.8 million calls, over the quota of the gateways that were up.
+All rows of both jobs and of the feed were right, as was each answer that an analyst got, and no gateway's limit was passed. The benchmark still failed, since a scan got an error after the leader's death.
+
+| | Target | Measured |
+|---|---|---|
+| Useful quota, from submit to commit | 93% | 89.6%, and 253 million rows an hour |
+| Analysts | p99 3 s, or 5 s for estimates | p50 1.7 s, **p99 41 s**. Outside the leader's death and the first 30 s, the p99 of each 10 s was 2.7 to 15 s |
+| A slow worker; a killed owner; a killed gateway | 3 s of quota, p99 5 s | 2.7 s and 6.0 s; 1.7 s and 5.0 s; 2.1 s and 5.0 s |
+| The killed leader | The same | 3.4 s and **70 s** |
+| The scans' pace, against their own alone | Half | 55% |
+| The job with a deadline | In 300 s, at 55% of the price | **382 s**, at 53.2% |
+| Requests to the store | 1,500 a second | 327 |
+| The feed | 10 commits a second | 6.6, with a median of 0.95 s |
+
+| The whole 568 s | Computing | Kernel and network | Waiting for the disk | Taken by the host | Idle | The busiest machine |
+|---|---|---|---|---|---|---|
+| 80 workers | 44.8% | 16.0% | 0.0% | 8.6% | 30.6% | 85% busy |
+| 3 coordinators | 25.8% | 18.8% | 0.0% | 13.7% | 41.6% | 81% |
+| 16 machines of the store | 3.9% | 10.1% | 0.7% | 11.0% | 74.3% | 52% |
+
+The scans had 43 of the workers' cores, and calls 9. Half of the workers wrote their last file at second 565, 90% at 565 and the last at 567. The analysts' calls hide the job's other phases from these counters.
+
+Of the 66 s above the limit, **25 were in the last 80 s**, which used 10% to 89% of the quota. Another 7 were in the first 30 s, 10 in the four faults, and the rest in the steady state, which used 85% to 97%.
+The job made 16.4 million look-ups that found an answer, where the night before had stored 2.8 million, so it still replays much after a fault. We did not trace whether that makes its long end.
+
+### What stands in the way
+1. **Commits and logins stop for about 70 s after the leader dies.** All three nights showed it, the first with the old way to commit.
+   We guessed at the client's cores, but they were 85% idle. We then guessed at locks that MinIO keeps for a killed client, but 36 of 36 keys took a write at once after their reader or writer was killed.
+   The survivors went on writing about one entry a second meanwhile, and the failed reads had waited in `WritePriority` for a write of their own process.
+2. **The job's end,** as above.
+3. **Coordinators are short of cores.** Their virtual threads wait for a core twice as long as they run.
+4. **A job whose own coordinator dies** has been tried at this size only at 37a230fa.
+
+## The third cluster's question
+5. Followers now wait for a leader that reaches the store, and settle lost commits through its entries. Does that end the stop after the leader's death?
