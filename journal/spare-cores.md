@@ -51,3 +51,28 @@ If under 40% of the workers would be left, as when all share a machine, the scan
 - **An estimate waited behind its user's 300 scans,** since a turn's wait for a core counts as processor time, and 3 s of that make a statement large. Ordering by the expected time would not help, as that is unknown for a plan with calls.
   So a statement now passes its user's running ones if each reads four times its rows. It then is one of them, which lets only one such statement pass at a time.
 - **`system.job_time` blamed the quota** for any second in which one owner lacked a permit at one gateway. Each sender now measures for what part of the time it waits for permits, and for what part it is late for them. The job's second is divided by the mean of those.
+
+## What the whole night then gave
+
+One run with the default sizes and faults, on the code of c378c919. **It missed every target, and was worse than the earlier runs of 65% to 68%,** which counted some 3% too little allowed quota.
+Its host was busy again: the sandbox's processors waited 1,493 s for it, and the first 80 s got 23 to 25 cores of the 32. So it shows neither a gain nor a regression, and the chosen design still lacks a run on idle cores.
+
+| | |
+|---|---|
+| Useful quota; rows an hour | 56.2%; 151 million, all right |
+| Quota in each 10 s | 21% to 31% for 80 s, 43% to 66% for 100 s, and then 78% to 93% until the last 6 s |
+| p50 and p99 of `LIMIT 100`; searches; nearest rows; estimates | 1.8 and 15.4 s; 1.5 and 10.2; 1.3 and 12.8; 3.7 and 23.3 |
+| Failed queries | Only lost connections to the killed coordinator |
+| Quota lost in the 30 s after the slow worker; the dead worker; the leader; the gateway | 22.7; 13.8; 8.3; 3.9 s |
+| Scans | 17% of their rate alone, under the quarter that they should keep |
+| `system.job_time` | `quota` for 171 of 286 s |
+
+A rolling restart of a night of 8 million rows, on the same busy host, used 32% of the quota. It restarted 5 of 15 nodes in 168 s, with a p99 of 15 s, and no query failed. Its job with a deadline was 36 s late.
+The reference job ran while the host was quiet, and took 74.8 s for a limit of 70.1.
+
+## What stands in the way
+
+- **Processor time.** On idle cores, all but the scans took 23 cores between seconds 16 and 41, and a quarter of the scans' rate needs 7.5 more. Compilers take 5 to 8 of them, so a cache of compiled code and profiles is the next thing to try.
+- **The floor may be too low.** It bounds what the scans may ask for, and on a full machine they get less: 4.6 cores of a nominal 9.
+- **The job's end** took about 5 s in the short night. By arithmetic, half of that is two or three rounds of hedges. The rest was not traced.
+- **Leaving crowded workers** has only a unit test. On one machine all workers are crowded together, so it does nothing there.

@@ -6,3 +6,5 @@ Test: `none`
 [A whole table's](../whole-table.md) main pass and [a night's](../working-night.md) last tenth left quota unused. That takes many machines to see, so no test shows it. It is a matter of speed.
 
 The run of 40 small workers on [Z2027](Z2027-no-calls-after-one-of-80-workers-dies.md)'s page did not show it. Away from its start, its end and two kills, each second used about 98% of the quota or more. Both sightings had a shared S3 store and far higher rates, which that run did not.
+
+On one machine, [a night's start](../spare-cores.md) is short of cores: compilers take over a quarter of them. Its end is still not traced.
