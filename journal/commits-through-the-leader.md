@@ -39,9 +39,11 @@ Jobs' progress and usage stayed in the log: they ride in entries that are writte
 At 200 ms, 0.5.0's runs did not end in the 95 s that they were given, so the comparison is with the 7 s above, from another rig. That limit also cut off the final check of rows in two of the three new runs.
 
 With the leader killed (`--kill-leader`, ten writers, 20 ms), the longest insert took 4.1 s, and 9.9 s in 0.5.0. That is one run each, from cold, on cores that other work had overloaded.
-The target of 200 writers on a distributed MinIO, beside 1,000 readers, has not been measured on idle cores.
+On a MinIO of four nodes, 200 writers beside 1,000 readers made 179 commits a second with a p99 of 1.9 s, and 0.5.0 made 135 with 3.0 s. The target is 200.
+That is one run each of `--store-nodes 4 --round-trip-millis 0 --writers 200 --readers 1000 --seconds 25`, with everything on eight shared cores.
 
-`bench faults --network --minio` and four profiles of the history check passed with new seeds, once each, before the next section's changes.
+`bench faults --network --minio` and four profiles of the history check passed with new seeds, once each, before the next section's changes. After them, the history check on MinIO passed again, as did 100 seeds of the simulation.
+`bench cut-writes` ran with 8 kills and no exports, and lost no row.
 
 ## On 104 machines: going round a slow leader made it slower
 
