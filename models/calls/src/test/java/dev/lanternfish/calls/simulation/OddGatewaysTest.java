@@ -322,6 +322,14 @@ class OddGatewaysTest extends Simulated {
   }
 
   @Test
+  @KnownBug(value = "Z5491", failure = "guardrail.*served_as")
+  void aTextThatOnlyAStandInAnswersFailsAlone() {
+    gateway.oddly =
+        request -> request.texts.contains("CUTOFF") ? standIn("guardrail").apply(request) : null;
+    world.job(with(rows("row", 200), "CUTOFF")).finish().assertRight();
+  }
+
+  @Test
   void aCancelWhileRepliesAreHeldBackLeavesAnotherStatementItsAnswers() {
     gateway.signs = _ -> "atlas-large";
     gateway.slowdown = request -> request.isProbe() ? 5 : 0;
