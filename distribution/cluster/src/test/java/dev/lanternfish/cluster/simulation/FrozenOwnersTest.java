@@ -20,7 +20,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class FrozenOwnersTest {
   private static final long TOKENS = 1000;
 
-  /** Each owner that wakes adds late requests, so this has more than a cluster would choose. */
+  /**
+   * At 15,000 requests a second, this gives 30 owners where the default gives 8. Both are tested:
+   * more owners make more late writes, and fewer make larger ones.
+   */
   private static final OwnerCount MANY_OWNERS = new OwnerCount(500);
 
   private World world;
@@ -35,6 +38,17 @@ class FrozenOwnersTest {
   })
   void noWindowIsOver(long perSecond, long perMinute, long tokens, int workers, int generations) {
     start(new Quota(perSecond, perMinute, tokens, NONE), workers);
+    assertNoWindowIsOver(perSecond, perMinute, tokens, generations);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1", "2"})
+  void noWindowIsOverWithTheDefaultOwners(int generations) {
+    start(1, OwnerCount.DEFAULT, new Quota(15_000, NONE, NONE, NONE), 80);
+    assertNoWindowIsOver(15_000, NONE, NONE, generations);
+  }
+
+  private void assertNoWindowIsOver(long perSecond, long perMinute, long tokens, int generations) {
     long window = perSecond == NONE ? 60 * SECOND : SECOND;
     long wake = world.time.now() + (generations + 1) * 10 * SECOND + 3 * window;
     for (int generation = 0; generation < generations; generation++) {
@@ -294,7 +308,11 @@ class FrozenOwnersTest {
   }
 
   private void start(long seed, Quota quota, int workers) {
-    world = new World(seed, Bug.NONE, MANY_OWNERS, quota);
+    start(seed, MANY_OWNERS, quota, workers);
+  }
+
+  private void start(long seed, OwnerCount owners, Quota quota, int workers) {
+    world = new World(seed, Bug.NONE, owners, quota);
     world.start(1, workers);
     world.time.runFor(2 * SECOND);
     Sender.install(world, () -> TOKENS, MILLISECOND);

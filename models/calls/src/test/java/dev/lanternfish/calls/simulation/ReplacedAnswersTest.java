@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements whose answers another replaces, at owners that have never heard of them. */
 class ReplacedAnswersTest extends Simulated {
@@ -41,10 +42,11 @@ class ReplacedAnswersTest extends Simulated {
     assertKeepsItsOutcomes(open(true, cache));
   }
 
-  @Test
-  void aQueryKeepsWhatItFoundStored() {
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aQueryKeepsWhatItFoundStored(boolean central) {
     askAfresh();
-    assertKeepsItsOutcomes(open(false, Cache.ON));
+    assertKeepsItsOutcomes(world.query(List.of()).with(run -> run.central = central).keptOpen());
   }
 
   @Test

@@ -31,13 +31,15 @@ final class Schedule {
   private final ModelFunction function;
   private final int packRows;
   private final boolean pooled;
+  private final boolean central;
   private boolean killed;
 
   /** Whether asks can have met two owners, or lost what their owner knew. */
   private boolean rerouted;
 
-  private Schedule(World world, boolean pooled) {
+  private Schedule(World world, boolean pooled, boolean central) {
     this.pooled = pooled;
+    this.central = central;
     this.world = world;
     random = world.time.random;
     function = random.nextInt(4) == 0 ? ModelFunction.EMBED : ModelFunction.SUMMARIZE;
@@ -50,19 +52,20 @@ final class Schedule {
 
   /** Returns a digest of all that reached the gateway. */
   static long check(long seed, Bug bug, Path directory) {
-    return check(seed, bug, directory, false);
+    return check(seed, bug, directory, false, true);
   }
 
   /**
    * @param pooled whether the model has two unequal gateways, which fail, leave and join
+   * @param central whether the queries' outcomes are kept by the coordinator, or by the owners
    */
-  static long check(long seed, Bug bug, Path directory, boolean pooled) {
+  static long check(long seed, Bug bug, Path directory, boolean pooled, boolean central) {
     var shape = new SplittableRandom(~seed);
     var quota = new Quota(shape.nextBoolean() ? 50 : 500, 0, 0, shape.nextInt(4) == 0 ? 64 : 0);
     try (World world = new World(seed, shape.nextInt(1, 5), quota, directory)) {
       world.bug = bug;
       world.main.mixesUpReplies = bug == Bug.MIXED_UP_REPLY;
-      new Schedule(world, pooled).run();
+      new Schedule(world, pooled, central).run();
       return world.main.arrivals.stream()
           .mapToLong(each -> each.at * 31 + each.texts.hashCode())
           .sum();
@@ -74,6 +77,7 @@ final class Schedule {
     Run job = configure(world.job(texts(600))).start();
     for (int i = random.nextInt(6); i > 0; i--) {
       Run query = configure(world.query(texts(random.nextInt(1, 200))));
+      query.central = central;
       if (random.nextInt(4) == 0) {
         query.budget = new ModelSettings.Budget(random.nextInt(100), Long.MAX_VALUE, 1e9);
       }

@@ -13,7 +13,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** {@code -Dseeds=10000} searches further, and {@code -Dseed=N} starts there. */
 class ScheduleTest {
@@ -23,12 +22,12 @@ class ScheduleTest {
   @TempDir private Path directory;
 
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void thePromisesHoldUnderRandomFaults(boolean pooled) {
+  @CsvSource({"false, true", "true, true", "false, false", "true, false"})
+  void thePromisesHoldUnderRandomFaults(boolean pooled, boolean central) {
     Map<Integer, String> failures = new TreeMap<>();
     for (int seed = FIRST; seed < FIRST + SEEDS && failures.size() < 10; seed++) {
       try {
-        Schedule.check(seed, Bug.NONE, directory, pooled);
+        Schedule.check(seed, Bug.NONE, directory, pooled, central);
       } catch (AssertionError | RuntimeException e) {
         failures.put(seed, Ascii.truncate(Throwables.getStackTraceAsString(e), 700, ""));
       }
