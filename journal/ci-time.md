@@ -53,7 +53,7 @@ earlier arrangement, and `DialectTest` has both compilers again. That took 24.4 
 ## Cores by kind
 
 All four are acceptance tests in `full-compiler.txt`, which lists those of speed, faults and memory. Such classes are a quarter of the summed times. They now take four cores each and run first, so eight at a time as before.
-Every other class takes two.
+Every other class takes two. That took **16 minutes 37 seconds** at f4751256, for 8,017 tests. The one earlier run took 21 minutes, with tests that hung until their time limits.
 
 ## Cheaper JVMs
 
