@@ -123,3 +123,47 @@ The job made 16.4 million look-ups that found an answer, where the night before 
 
 ## The third cluster's question
 5. Followers now wait for a leader that reaches the store, and settle lost commits through its entries. Does that end the stop after the leader's death?
+
+## The first night that passed, at f4751256
+New machines, a new seed, and the same sizes and faults. This time the leader also ran both jobs, which is the harder case.
+
+**It took 591.7 s, and the limit is 507 s,** counted as before, so 1.17 times the limit. Every row and answer was right, no gateway's limit was passed, and only the dead leader's sessions failed.
+
+| | Target | Measured |
+|---|---|---|
+| Useful quota, from submit to commit | 93% | 87.2%, and 243 million rows an hour |
+| `LIMIT 100`; searches; nearest rows | p99 3 s | 9.3 s; 8.8 s; 8.3 s. Their medians were 1.8, 1.4 and 1.0 s |
+| Estimates | p99 5 s | 21.3 s, with a median of 3.8 |
+| A slow worker; a killed owner; a killed gateway | 3 s of quota, p99 5 s | 4.6 s and 10.5 s; 2.4 s and 4.9 s; 1.6 s and 9.6 s |
+| The killed leader | The same | 9.7 s and 21.8 s. The longest insert took 9.2 s |
+| The scans | Half of their pace alone | 287 million rows a second. Alone they got 301 million in this run and 512 in the last, so that 15 s sample is unsteady |
+| The job with a deadline | In 300 s, at 55% of the price | **306 s**, at 53.0% |
+| Requests to the store | 1,500 a second | 364 |
+| The feed | 10 commits a second | 8.6, with a median of 0.54 s |
+
+| The whole run | Computing | Kernel and network | Waiting for the disk | Taken by the host | Idle | The busiest machine |
+|---|---|---|---|---|---|---|
+| 80 workers | 45.0% | 16.4% | 0.0% | 9.9% | 28.7% | 84% busy |
+| 3 coordinators | 26.3% | 19.8% | 0.0% | 11.6% | 42.4% | 74% |
+| 16 machines of the store | 4.3% | 10.0% | 0.8% | 6.8% | 78.1% | 40% |
+
+Half of the workers, and 90%, wrote their last file at second 589, and the last at 591. That one was an owner, and 77% busy.
+
+**The stop after the leader's death did not come,** in this one run. The likely reason is 9ccb000b, but other changes lay between the two runs too.
+
+**What stands in the way now.** Of the 85 s above the limit, about 25 were in the last 70 s, which used 29% to 87% of the quota. That end is the same in both nights, and has not been traced.
+The faults cost 18 s, and the first 30 s cost 8. The rest is a steady state of 89% to 97%, in which the owners' threads for calls waited for a core 1.3 times as long as they ran.
+
+## The same changes on one machine
+`bench night --seed 31` with its defaults, on 32 cores, three times each and in turn. All six runs passed. The host was busy during the first run of 37a230fa.
+
+| | 37a230fa | fe09cd9b |
+|---|---|---|
+| Million rows an hour | 160, 183, 183 | 214, 213, 215 |
+| Useful quota | 58.5%, 66.6%, 67.0% | 76.4%, 76.3%, 76.4% |
+| p99 of `LIMIT 100` | 17.7, 15.3, 14.2 s | 4.9, 5.7, 6.4 s |
+| p99 of estimates | 17.5, 18.1, 13.7 s | 7.7, 10.0, 8.0 s |
+| Queries that failed with 40001 | 70, 40, 31 | 0 |
+| Scans that ended | 8, 9, 9 | 2, 3, 5 |
+
+Part of that gain is the scans' loss: they now get 18% to 21% of their pace alone, where the target is a quarter.

@@ -8,3 +8,5 @@ The job's calls went on, and no row was lost. The night at 37a230fa, before comm
 
 The reads that failed had waited a minute in `WritePriority.repair` for another repair in their own process. The two survivors wrote about one entry a second meanwhile, and the store refused none.
 It is not [Z2028](Z2028-commits-stop-after-minio-restarts.md): no node of the store died, and 36 of 36 keys took a write at once after their client was killed.
+
+Since 9ccb000b, followers wait for a leader that reaches the store, and settle lost commits through its entries. In the one night since, the longest insert took 9.2 s. It stays open until more runs agree.
