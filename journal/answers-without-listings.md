@@ -8,7 +8,7 @@ A relay before MinIO counted what 24 workers asked of it (27c4eb4b, one run on a
 - A merge deleted its inputs at once, so a load that met one began again, with more listings.
 - Each owner uploaded a segment a second for each model, however few answers it had.
 
-The manifest named a segment only once its series was finished, so a lost one went unnoticed for ten minutes ([Z5200](bugs/Z5200-unrecorded-answers-are-not-missed.md)).
+The manifest named a segment only once its series was finished, so a lost one went unnoticed for ten minutes ([Z5200](bugs/fixed/Z5200-unrecorded-answers-are-not-missed.md)).
 
 ## The design
 

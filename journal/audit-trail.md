@@ -12,7 +12,7 @@ The real record follows the usual way. Only the chosen design was built.
 | A catalog commit for each read | Every read would compete with every write for the log's next entry |
 | The one kept file that paid statements had | Each write repeated all of the last 10 s, some 300 kB at 50 queries a second by arithmetic, and past 1 MB it forced a commit |
 | A new file for each shared write | A versioned bucket lists every deleted name, and recovery would read hundreds of files |
-| **A few files with reused names, of about 32 records each, and four writes at a time** | Chosen. Writes averaged 9 kB. [Z2601](bugs/Z2601-late-put-erases-audit-records.md) later replaced it with a new file for each write |
+| **A few files with reused names, of about 32 records each, and four writes at a time** | Chosen. Writes averaged 9 kB. [Z2601](bugs/fixed/Z2601-late-put-erases-audit-records.md) later replaced it with a new file for each write |
 | Start the write before the statement is bound | It would hide behind the read of the catalog, but the record would name no relations, which is what auditors search by |
 
 A file can hold a stand-in long after the real record is saved. So each save lists the statements that are still open, and any other stand-in from before that save is known to be stale.

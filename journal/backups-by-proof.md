@@ -3,8 +3,8 @@
 ## The problem
 
 A backup copied whatever the store listed, and deleted the rest of its own files. So each run made the backup as broken as the store. Z1200 and Z1264 had each closed one path.
-A tester then found three more: [a damaged file](bugs/Z2550-backup-copies-damage-over-a-sound-file.md), [a lost successor](bugs/Z2560-backup-drops-answers-whose-run-is-lost.md) and
-[an overwritten version](bugs/Z2552-interrupted-backup-spoils-the-last.md).
+A tester then found three more: [a damaged file](bugs/fixed/Z2550-backup-copies-damage-over-a-sound-file.md), [a lost successor](bugs/fixed/Z2560-backup-drops-answers-whose-run-is-lost.md) and
+[an overwritten version](bugs/fixed/Z2552-interrupted-backup-spoils-the-last.md).
 
 ## The design
 
@@ -13,7 +13,7 @@ A tester then found three more: [a damaged file](bugs/Z2550-backup-copies-damage
 - **Before the inventory is written,** each sound file that it would drop needs a reason: the catalog no longer knows it, it has expired, or the new backup has its successors. Otherwise the run fails.
 - **Jobs' versions are named by their content,** and the audit's last files lie in the inventory. So neither overwrites what the last backup needs.
 
-No file of answers names its inputs. `Succession` goes by what names and manifests do say. A successor has the input's shards, and expires no earlier. Unless the manifest remembers the merge, a run must also [hold a sample of its answers](bugs/Z3445-backup-takes-new-answers-for-lost-ones.md).
+No file of answers names its inputs. `Succession` goes by what names and manifests do say. A successor has the input's shards, and expires no earlier. Unless the manifest remembers the merge, a run must also [hold a sample of its answers](bugs/fixed/Z3445-backup-takes-new-answers-for-lost-ones.md).
 And no file that could be a successor may have been lost or damaged since.
 
 | option | why it lost |
@@ -27,7 +27,7 @@ And no file that could be a successor may have been lost or damaged since.
 ## What the generated test found
 
 `BackupFaultsTest` flips, cuts and removes each file of a real store, before and after a compaction, and kills a backup at each write, losing that key. Five of its six cases failed before the change.
-It also found [Z3100](bugs/Z3100-missing-vector-space-goes-unnoticed.md).
+It also found [Z3100](bugs/fixed/Z3100-missing-vector-space-goes-unnoticed.md).
 
 ## Cost and limits
 

@@ -1,7 +1,7 @@
 # Calls, errors and progress behind a view's barrier
 
 ## Calls
-A view's reader pays for its calls, so their counts and tokens told of hidden rows ([Z3562](bugs/Z3562-calls-count-hidden-rows.md)). A missing answer could also make a view show more, which [432 lines of analysis](hidden-rows.md#missing-answers) tried to foresee.
+A view's reader pays for its calls, so their counts and tokens told of hidden rows ([Z3562](bugs/fixed/Z3562-calls-count-hidden-rows.md)). A missing answer could also make a view show more, which [432 lines of analysis](hidden-rows.md#missing-answers) tried to foresee.
 
 | option | verdict |
 |---|---|
@@ -15,7 +15,7 @@ It costs such readers every view that filters, groups or sorts by an answer. The
 A view over a hiding view used to be a barrier too. The rule would then have refused a reader their own `WHERE ai_filter(...)` over a view that they were granted. So a view is now a barrier only if it reads something that the user may not: a table, files, or another hiding view.
 
 ## Errors
-`pg_has_role(region, 'member')` quoted a hidden row ([Z5301](bugs/Z5301-error-quotes-a-hidden-row.md)).
+`pg_has_role(region, 'member')` quoted a hidden row ([Z5301](bugs/fixed/Z5301-error-quotes-a-hidden-row.md)).
 
 | option | verdict |
 |---|---|
@@ -23,10 +23,10 @@ A view over a hiding view used to be a barrier too. The rule would then have ref
 | Wrap each expression behind the barrier | It misses scans and aggregates, and a wrapped condition is no join key and skips no files. Not built |
 | **Drop the message of any error in such a statement, but for a few kinds** | Chosen. The reader's own division by zero loses its words too, and keeps the name of its SQLSTATE |
 
-Even a bare SQLSTATE is a signal, if a comparison can spare it ([Z5302](bugs/Z5302-spared-error-tells-a-hidden-value.md)). So comparisons stay outside a view that can fail.
+Even a bare SQLSTATE is a signal, if a comparison can spare it ([Z5302](bugs/fixed/Z5302-spared-error-tells-a-hidden-value.md)). So comparisons stay outside a view that can fail.
 The first fix only kept the planner from moving them. The generated test then failed on a join, whose keys reach the scan while it runs. A top-k's bound takes the same way, so both now stop at a `Barrier` node.
 
-That fix listed what fails on ordinary data, to keep file skipping for views with arithmetic. It left overflows and bad patterns as a stated limit, which was a leak ([Z5306](bugs/Z5306-unlisted-error-tells-a-hidden-value.md)). `SafeRows` now lists what cannot fail, for nodes as well as terms.
+That fix listed what fails on ordinary data, to keep file skipping for views with arithmetic. It left overflows and bad patterns as a stated limit, which was a leak ([Z5306](bugs/fixed/Z5306-unlisted-error-tells-a-hidden-value.md)). `SafeRows` now lists what cannot fail, for nodes as well as terms.
 
 | case | verdict |
 |---|---|
@@ -38,6 +38,6 @@ That fix listed what fails on ordinary data, to keep file skipping for views wit
 | A subquery in the select list | It stands above the barrier, but reads rows of its own. If those can fail it, that column gets a sealed barrier too |
 
 ## Progress and time
-Progress was a share of all rows, hidden ones included ([Z5303](bugs/Z5303-progress-tells-hidden-ranges.md)). It is no longer shown. Setting it to 0 inside the engine would have been simpler, but a job's setbacks and the alert for stalls go by it.
+Progress was a share of all rows, hidden ones included ([Z5303](bugs/fixed/Z5303-progress-tells-hidden-ranges.md)). It is no longer shown. Setting it to 0 inside the engine would have been simpler, but a job's setbacks and the alert for stalls go by it.
 
 Time remains. Skipping no files would hide the ranges but not the size, at the price of every point query. Only a materialized view hides both.

@@ -26,7 +26,7 @@ In the simulation, 100 bad rows in 20,000 take 3 tries each and no probe. A lone
 
 `x-should-retry: false` is no longer obeyed to the letter: it was the same unexplained refusal, with the same two ways to be wrong.
 
-One exception stayed, until [C2](bugs/C2-nulls-behind-a-cache.md) deleted it. While an owner has asked about fewer than 100 rows for a site, an error that names the input as too long or filtered is believed. Proof would cost such a
+One exception stayed, until [C2](bugs/fixed/C2-nulls-behind-a-cache.md) deleted it. While an owner has asked about fewer than 100 rows for a site, an error that names the input as too long or filtered is believed. Proof would cost such a
 query seconds and more probes than it has rows. A question that splits long texts always believes "too long", since that is how it finds their size.
 
 ## Calm times

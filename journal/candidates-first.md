@@ -58,4 +58,4 @@ On a million tickets of 230 MB, with two workers of 2 GB on a busy machine, one 
 Such a statement is planned twice, reads its tables several times, and sorts before its first call. Partners that spill are read again for each round of trials, which is most of the 25 s above.
 Calls that do not depend on each other are made one after another for a row. Each copy of a call is a site of its own in `EXPLAIN`, whose estimate counts them all.
 
-What remains is [Z3580](bugs/Z3580-random-answers-of-jobs-under-a-limit.md), [Z3581](bugs/Z3581-plans-without-candidates.md), [Z3582](bugs/Z3582-limits-over-large-tables.md) and [K10](bugs/K10-replay-spends-limit-again.md).
+What remains is [Z3580](bugs/fixed/Z3580-random-answers-of-jobs-under-a-limit.md), [Z3581](bugs/Z3581-plans-without-candidates.md), [Z3582](bugs/Z3582-limits-over-large-tables.md) and [K10](bugs/K10-replay-spends-limit-again.md).

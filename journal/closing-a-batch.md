@@ -1,6 +1,6 @@
 # When a batch counts as collected
 
-**Problem.** A batch was closed on any receipt, or on one 404. [Z2461](bugs/Z2461-one-404-loses-a-batch.md) and [Z2102](bugs/Z2102-short-results-count-as-whole.md) showed five ways in which paid answers were then deleted unread, bought again, and left out of the bill.
+**Problem.** A batch was closed on any receipt, or on one 404. [Z2461](bugs/fixed/Z2461-one-404-loses-a-batch.md) and [Z2102](bugs/fixed/Z2102-short-results-count-as-whole.md) showed five ways in which paid answers were then deleted unread, bought again, and left out of the bill.
 
 **Decision.** A collection compares the replies that it read with the provider's count. Without a count that adds up, every request must have a line. It stores what it has read either way.
 What is lacking is written off only after three looks or more have missed it, over a whole lag from the first miss: ten polls, and at least 15 s.

@@ -1,6 +1,6 @@
 # The closing checks of 0.5.0
 
-They ran at ce6ffacb, unless another commit is named. One change of behaviour came later: 25310563 undid a mend for [Z4520](bugs/Z4520-views-of-one-name-share-their-record.md).
+They ran at ce6ffacb, unless another commit is named. One change of behaviour came later: 25310563 undid a mend for [Z4520](bugs/fixed/Z4520-views-of-one-name-share-their-record.md).
 The promise check and the finders' scripts shared 32 cores, with each other and at first with a run of the acceptance tests. The load average was 68 to 250. Rehearsals of [the first](promise-check-on-0.5.0.md) and [the second](bug-scripts-on-0.5.0.md) have their own pages.
 
 ## The promises

@@ -4,7 +4,7 @@
 
 `INSERT ... SELECT *` fills columns by position, and files order theirs as they like. To keep positions steady from one load to the next, 0.4.0 and 0.5.0 remembered a *feed* for each pattern, and
 [guessed](later-loads.md) which patterns were one feed: by dates in their paths, by other numbers, by shared names, and by the target's columns. Each guess was right for the last bug and wrong for the next
-(Z2202, Z3187, Z3245, Z3341, [Z3501](bugs/Z3501-numbered-folder-is-misjudged.md)). Only CSV headers were compared, so a key that was renamed in JSON or Parquet [loaded as NULL](bugs/Z5240-renamed-key-loads-as-null.md).
+(Z2202, Z3187, Z3245, Z3341, [Z3501](bugs/fixed/Z3501-numbered-folder-is-misjudged.md)). Only CSV headers were compared, so a key that was renamed in JSON or Parquet [loaded as NULL](bugs/fixed/Z5240-renamed-key-loads-as-null.md).
 
 ## The rules
 
@@ -34,10 +34,10 @@ And with `optional_columns`, an error's object or a wrapper around the rows load
 
 Segments never change, and backups hold them, so feeds are folded whenever a record is read. That needs no step in the catalog.
 
-Folding the names alone does not end [Z4242](bugs/Z4242-rename-before-the-upgrade.md): the old feed has both the old name and the new, so neither is new. Such names are therefore *inherited* until a load sees them again.
+Folding the names alone does not end [Z4242](bugs/fixed/Z4242-rename-before-the-upgrade.md): the old feed has both the old name and the new, so neither is new. Such names are therefore *inherited* until a load sees them again.
 A statement that reads an inherited column, which none of its files has, fails until it is declared optional. That also stops a load whose column was merely dropped, which nobody can tell from a rename.
 
-An old `jsonb` type does not bind, since it may stand for [mixed ids](bugs/Z5111-mixed-file-quotes-ids.md). A job that was left unfinished finds its files' columns again.
+An old `jsonb` type does not bind, since it may stand for [mixed ids](bugs/fixed/Z5111-mixed-file-quotes-ids.md). A job that was left unfinished finds its files' columns again.
 
 ## A column without values
 

@@ -1,7 +1,7 @@
 # A commit that is always overtaken
 
 On a [merged table](automatic-merges.md), a commit whose files another has changed must read them to carry its rows over. It did so five times outside the catalog's lock, and then inside.
-That holds off only its own coordinator. Beside small updates on another, a job stood for 90 s, and an `INSERT` into another table waited 62 s ([Z2350](bugs/Z2350-large-update-never-commits.md)).
+That holds off only its own coordinator. Beside small updates on another, a job stood for 90 s, and an `INSERT` into another table waited 62 s ([Z2350](bugs/fixed/Z2350-large-update-never-commits.md)).
 
 | option | fault |
 |---|---|
@@ -15,4 +15,4 @@ A commit takes all its tables in one entry, so turns cannot deadlock. No result 
 
 In one run of the tester's case, the job now committed in 9 s, and no insert into the other table took over 0.1 s.
 
-The same wait serves an append that meets a job's claim, which used to fail ([Z2304](bugs/Z2304-claim-fails-every-copy.md)).
+The same wait serves an append that meets a job's claim, which used to fail ([Z2304](bugs/fixed/Z2304-claim-fails-every-copy.md)).

@@ -1,7 +1,7 @@
 # Commits before reads
 
 ## The problem
-On 64 machines, the catalog took 30 commits in 17 minutes, while a new key was written in 0.3 s: [Z1434](bugs/Z1434-commits-stall-on-a-busy-store.md).
+On 64 machines, the catalog took 30 commits in 17 minutes, while a new key was written in 0.3 s: [Z1434](bugs/fixed/Z1434-commits-stall-on-a-busy-store.md).
 
 A distributed MinIO locks each key for reads and for writes, and keeps no queue. A writer that meets a reader sleeps, and tries again. So a key whose reads overlap is never written. Ours overlapped more as the store got slower:
 each coordinator opened further reads, and every node probed the head. Then each read that saw a new entry raced its writer to raise the head.

@@ -20,7 +20,7 @@ manifest has it any more, nobody can know, and that is 08007. Format 1 has no su
 
 The first sketch judged an attempt and then loaded the table again to prepare the next. The old request could land and expire in between, so both now use one load.
 It also took 409 for proof. Iceberg's HTTP client repeats a POST after a 503 with `Retry-After`, so even a refusal is checked against the table. The code then still believed a refusal when the evidence
-was gone, which the simulation found at seed 396 ([Z1371](bugs/Z1371-repeated-commit-is-taken-for-refused.md)). It now passes 1,500 seeds. Of five planted faults its first 40 seeds caught three, so it got cases for the other two.
+was gone, which the simulation found at seed 396 ([Z1371](bugs/fixed/Z1371-repeated-commit-is-taken-for-refused.md)). It now passes 1,500 seeds. Of five planted faults its first 40 seeds caught three, so it got cases for the other two.
 
 A cancel cannot recall a request. Every way of stopping a job goes through `JobEntry.stop`, so that is where a stored attempt turns the error into 08007.
 
@@ -28,7 +28,7 @@ An export is the same problem with another kind of evidence: the version of the 
 A takeover removes the unfinished uploads of earlier runs, which stops a late rename in a folder. That was the only fence at first, but a small S3 object is one PUT, and has nothing to remove.
 So every export now checks that version just before it finishes, and on S3 the PUT or the completion also carries `If-Match` or `If-None-Match`. The check alone leaves a gap, and the condition alone cannot see a rewrite with the same bytes.
 
-That still took a missing file for one that was never sent ([Z1466](bugs/Z1466-write-that-leaves-no-trace-is-repeated.md)). So an attempt now records its stored upload, and whoever tries next finishes that same one. Landing uses it up.
+That still took a missing file for one that was never sent ([Z1466](bugs/fixed/Z1466-write-that-leaves-no-trace-is-repeated.md)). So an attempt now records its stored upload, and whoever tries next finishes that same one. Landing uses it up.
 We first meant to abort the upload and make a new one. But an abort's reply does not say whether the upload had landed, and a crash after it would leave a new file in doubt for good.
 A small export to S3 now takes three requests in place of one.
 Sending small files in parts was the other option, but removing them needs a permission that is often withheld.
@@ -40,8 +40,8 @@ A first attempt reads the version after its rows are written. Reading it before 
   unless it [takes idempotency keys](bugs/Z3122-dropped-table-is-created-again.md).
 - A late PUT still lands if the key looks to S3 as it did before: without a file again, or rewritten with the old bytes.
 
-These are [Z1466](bugs/Z1466-write-that-leaves-no-trace-is-repeated.md). The list had two more, which an independent tester (a model) showed could be 08007: a job that is resumed
-from a backup ([Z1460](bugs/Z1460-restored-job-repeats-its-write.md)), and a file that is gone at a takeover ([Z1461](bugs/Z1461-export-is-repeated-at-a-takeover.md)).
+These are [Z1466](bugs/fixed/Z1466-write-that-leaves-no-trace-is-repeated.md). The list had two more, which an independent tester (a model) showed could be 08007: a job that is resumed
+from a backup ([Z1460](bugs/fixed/Z1460-restored-job-repeats-its-write.md)), and a file that is gone at a takeover ([Z1461](bugs/fixed/Z1461-export-is-repeated-at-a-takeover.md)).
 
 ## Where the rows wait
 
@@ -58,4 +58,4 @@ A tester weighed casting `avg` and `sum` unasked. That would round values or ove
 
 A table's creator gets no grant on it. Grants go by name, so it would also cover whatever later takes that name.
 
-**Not tried:** any catalog but Iceberg's own test server. Each node stages a new table again to get its keys, so a catalog that stages a name only once is refused ([Z1463](bugs/Z1463-catalog-that-stages-once-fails-at-the-commit.md)).
+**Not tried:** any catalog but Iceberg's own test server. Each node stages a new table again to get its keys, so a catalog that stages a name only once is refused ([Z1463](bugs/fixed/Z1463-catalog-that-stages-once-fails-at-the-commit.md)).

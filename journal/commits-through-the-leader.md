@@ -77,7 +77,7 @@ It has three coordinators and a tool, lost and late replies, torn objects, false
 It found two bugs before any other test did:
 
 - A refusal that was made on the cached catalog was reported when its entry then failed. Now the failure is.
-- After 08007, a read could miss the commit, which then showed. That is [Z5390](bugs/Z5390-commit-in-doubt-shows-late.md).
+- After 08007, a read could miss the commit, which then showed. That is [Z5390](bugs/fixed/Z5390-commit-in-doubt-shows-late.md).
 
 Seventeen mistakes were planted in the first version. Twenty or thirty seeds caught ten, such as a read from memory, a proposal forgotten at a timeout, and an unknown outcome taken for a failure. The run with a cut-off coordinator caught the removal of turns.
 Staged runs catch the other six, four of which the seeds had missed: no second GET of `head`, a read of one head alone, an acknowledgment after the first swap, a read that joins GETs which were already sent,

@@ -64,7 +64,7 @@ Not tried: sending the lease, the first grant and the outcome table's shards wit
 
 ## A crowd that waits for memory
 
-With 1,000 users, a fifth of the coordinator's time went on building tasks, most of which were refused: [Z1480](bugs/Z1480-waiting-users-swamp-the-coordinator.md).
+With 1,000 users, a fifth of the coordinator's time went on building tasks, most of which were refused: [Z1480](bugs/fixed/Z1480-waiting-users-swamp-the-coordinator.md).
 One line for all users would let a statement that does not fit hold up those that do. Longer pauses for all would leave the order to chance. So `AdmissionRetries` lets the oldest eight try often, and the others share a fixed rate.
 The price is that a statement that was refused once, and would now fit behind N that do not, waits up to N times 16 ms. Its first try never waits.
 

@@ -2,9 +2,9 @@
 
 **Problem.** Some models write a thought before their answer, in the same text. Up to 0.5.0, `Thoughts` and `ThoughtMarker` (344 lines) guessed where it ended, from ten markers,
 the place of each in its sentence, and English verbs in the prompt. Each mend of a leak cut a right answer, and each mend of a cut leaked:
-[C6](bugs/C6-answers-dropped-as-thoughts.md), [Z69](bugs/Z69-quoted-marker-exposes-a-thought.md), [Z960](bugs/Z960-answer-that-names-a-marker.md), [Z2457](bugs/Z2457-instructions-hide-asked-tags.md),
-[Z3321](bugs/Z3321-tag-in-the-data-keeps-thoughts.md) and [Z3827](bugs/Z3827-quoted-leak-cuts-an-answer.md). This page supersedes their rules.
-[Z2009](bugs/Z2009-unknown-thought-markers.md), [Z3146](bugs/Z3146-tag-asked-for-by-example-is-cut.md) and [Z3202](bugs/Z3202-thought-beside-a-row-with-tags.md) each showed two
+[C6](bugs/fixed/C6-answers-dropped-as-thoughts.md), [Z69](bugs/fixed/Z69-quoted-marker-exposes-a-thought.md), [Z960](bugs/fixed/Z960-answer-that-names-a-marker.md), [Z2457](bugs/fixed/Z2457-instructions-hide-asked-tags.md),
+[Z3321](bugs/fixed/Z3321-tag-in-the-data-keeps-thoughts.md) and [Z3827](bugs/fixed/Z3827-quoted-leak-cuts-an-answer.md). This page supersedes their rules.
+[Z2009](bugs/fixed/Z2009-unknown-thought-markers.md), [Z3146](bugs/fixed/Z3146-tag-asked-for-by-example-is-cut.md) and [Z3202](bugs/fixed/Z3202-thought-beside-a-row-with-tags.md) each showed two
 cases with the same bytes and different right answers, and concluded that no fix was possible. That was the wrong guess: it holds only if every reply must give a value.
 
 **Decision.** The model's [`thought_end`](../docs/operate/gateways.md#thoughts) says how to read its replies, and a reply that can be read in two ways fails its row.

@@ -77,7 +77,7 @@ A thread without privileges cannot raise its priority again, so the pool has two
 
 ## When many scans arrive at once
 
-The worst waits stayed at 4 s whatever the priorities. The guess had been planning, but `system.queries` showed the small queries queued for memory: [Z1521](bugs/Z1521-one-users-scans-fill-the-pool.md).
+The worst waits stayed at 4 s whatever the priorities. The guess had been planning, but `system.queries` showed the small queries queued for memory: [Z1521](bugs/fixed/Z1521-one-users-scans-fill-the-pool.md).
 A larger reserve for small statements would overdraw the heap. So one user's busy scans now stop well short of the pool, since they would only wait for the cores.
 
 | In the runs above, with background threads | quota used | analysts' p99 | another user's sum, at worst |

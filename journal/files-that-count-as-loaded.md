@@ -20,7 +20,7 @@ A trial reads only the listing while that is enough. If a gate needs a window, a
 A trial that needs a model runs after the write, on its stored answers. One that could disagree with the write may leave out no file, or the load fails.
 
 Some tests use a path and are still about rows: `row_number() = 1` in a partition, a comparison with the target's matching row, and whatever else the target or a model says of a row.
-The last holds unless its condition also has a test that the file *waits* for: of its date or order, or of its path against the clock, a table or a subquery. Any other comparison with constants tests its *kind*, which never changes ([Z4303](bugs/Z4303-constant-in-one-clause.md)).
+The last holds unless its condition also has a test that the file *waits* for: of its date or order, or of its path against the clock, a table or a subquery. Any other comparison with constants tests its *kind*, which never changes ([Z4303](bugs/fixed/Z4303-constant-in-one-clause.md)).
 
 **Superseded files.** If a repeat would let in more files, the statement's *picks* say what becomes of them (`Picks`). A pick is a `min`, a `max`, the first key of an order, or a comparison with a rival under `ALL` or `NOT EXISTS`, on the new files.
 It seeks the least or the greatest of a column, through any arithmetic that keeps or reverses the order (`Trends`).
@@ -58,6 +58,6 @@ Only the last was built. `ComposedLoadsTest` puts 41 gates among 17 other operat
 - A plain condition on a path costs one query over the listing, as before. One that needs content reads the new files once more, or up to three times if it mixes both. Finding superseded files takes a query or more for each old snapshot, on about four snapshots at a time.
   With 500 snapshots of one row, a first load took 14 s by their folders and 12 s by their content, in one run each on an overloaded machine.
 - More files stay new: those that are only consulted, such as a file of cancellations under `NOT EXISTS`, which then holds for later loads too; those with no row under `day < 3 OR urgent`; and those whose rows are all rejected below a window that is a gate.
-- The greatest always supersedes, so `ORDER BY priority DESC LIMIT 1` is no queue. It is written just as the newest snapshot is ([Z4301](bugs/Z4301-queue-by-priority-loses-files.md)).
+- The greatest always supersedes, so `ORDER BY priority DESC LIMIT 1` is no queue. It is written just as the newest snapshot is ([Z4301](bugs/fixed/Z4301-queue-by-priority-loses-files.md)).
   With a later ascending key other than `filename`, it may be either, so the load fails unless the first key is a time, by its type or its name, or comes from `filename`.
 - A file is loaded whole or not at all. One urgent row records it, and its other rows are then rejected for good.

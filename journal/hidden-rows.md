@@ -5,14 +5,14 @@ Each leak had been closed alone, and testers kept finding neighbours. `HiddenRow
 It also composes 75 views that choose a harmless text by an answer, and reads them with no answer stored. Before these fixes, 44 of its 60 seeds differed and 61 of the 75 views leaked.
 
 ## Plans
-A plan told the size of the whole table ([Z3560](bugs/Z3560-plan-tells-a-tables-size.md)).
+A plan told the size of the whole table ([Z3560](bugs/fixed/Z3560-plan-tells-a-tables-size.md)).
 
 | option | verdict |
 |---|---|
 | Run a plan that is made without statistics | A large table could be broadcast. Not built |
 | Show no tree | The reader could not see where the calls are. Not built |
 | **Show a plan that is made from the same figures for every table, and run another** | Chosen. EXPLAIN says so. Such a statement is planned twice |
-| The same, and run the owner's plan, with ranges | It would mend [Z3384](bugs/Z3384-readers-join-holds-the-large-side.md). But the order of a join's rows shows which side was held, so [Z2616](bugs/Z2616-join-order-tells-a-hidden-value.md) would be back. Not built |
+| The same, and run the owner's plan, with ranges | It would mend [Z3384](bugs/Z3384-readers-join-holds-the-large-side.md). But the order of a join's rows shows which side was held, so [Z2616](bugs/fixed/Z2616-join-order-tells-a-hidden-value.md) would be back. Not built |
 
 The plan that runs still depends on the table's size, and so do a query's time and the order of unsorted rows.
 

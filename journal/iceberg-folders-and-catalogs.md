@@ -1,6 +1,6 @@
 # Iceberg folders and catalogs
 
-**Problem.** `read_iceberg` of a folder guessed the current version from file names. [K6](bugs/K6-failed-iceberg-commit-is-read.md) proved that a failed and a
+**Problem.** `read_iceberg` of a folder guessed the current version from file names. [K6](bugs/fixed/K6-failed-iceberg-commit-is-read.md) proved that a failed and a
 successful commit leave equal folders. Each patch of the guess for shared folders (Z408, Z474) was followed by another case (Z584).
 
 ## Folders

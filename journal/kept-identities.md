@@ -3,7 +3,7 @@
 ## The problem
 Random answers and repeatable samples are keyed by a row's identity: the file and position to which it was first written.
 A refresh gave a new identity to every row that it computed, changed or not. So a view of that view bought all its random answers again
-after a full refresh, a restore or an upgrade ([Z2205](bugs/Z2205-stacked-views-pay-again.md)).
+after a full refresh, a restore or an upgrade ([Z2205](bugs/fixed/Z2205-stacked-views-pay-again.md)).
 
 ## Options
 None but the last was built.
@@ -34,7 +34,7 @@ A full refresh of a million unchanged rows of about 200 bytes, with no call, too
 of a busy shared machine. It reads both versions, numbers and joins them, and sorts and writes the new rows again. Which step costs most was not measured.
 
 An independent tester (a model) measured more for 30,000 embeddings of 1,536 numbers (Z3383): 16.5 and 19.9 s, where 0.4.0 took 0.7 and 0.8 s.
-A row's digest formatted each float as text. Taking their bits made that [five times as fast](bugs/Z3383-full-refresh-is-slow.md).
+A row's digest formatted each float as text. Taking their bits made that [five times as fast](bugs/fixed/Z3383-full-refresh-is-slow.md).
 
 ## Storing only the difference
 

@@ -1,6 +1,6 @@
 # Large steps take turns
 
-**Problem.** `OutsideInputsTest` reads each kind of outside input thirty times at once, on nodes of 1 GB, beside a bystander. In its first run, 6 of 18 inputs ended a node ([Z3549](bugs/Z3549-large-inputs-end-a-node.md)).
+**Problem.** `OutsideInputsTest` reads each kind of outside input thirty times at once, on nodes of 1 GB, beside a bystander. In its first run, 6 of 18 inputs ended a node ([Z3549](bugs/fixed/Z3549-large-inputs-end-a-node.md)).
 Most of that memory is taken before a statement is admitted, while its files are sampled, or inside a library's decoder, where no operator counts it.
 
 | Option | Outcome |
@@ -20,7 +20,7 @@ It guards CSV and JSON records, a CSV file's first lines, xz dictionaries, Parqu
 
 ## Lesser steps
 Steps below the threshold are uncounted, and so is what a large one has built before it waits ([Z3940](bugs/Z3940-large-steps-go-at-once.md)). In one attempt, a step of over a 1,024th of the heap took its size out of a shared eighth, with no wait, and counted as large if that was used up.
-**It was undone,** since slow clients then held up everyone ([Z4460](bugs/Z4460-slow-clients-take-the-share.md)), which is worse than a full heap that was never seen to fail a node.
+**It was undone,** since slow clients then held up everyone ([Z4460](bugs/fixed/Z4460-slow-clients-take-the-share.md)), which is worse than a full heap that was never seen to fail a node.
 
 The coordinator's heap in use after a full collection, in MB of 524, with thirty reads at once. The ranges are of two runs before and five afterwards, on a busy machine:
 

@@ -30,7 +30,7 @@ The query opens no file, unless the files repeat their folder's column. If it us
 
 A reading that only helps to choose, as in `day < (SELECT max(day) FROM n)`, does not count. `max(day) OVER ()` and a model's answer about the path are taken for conditions on rows.
 
-We first assumed that such a reading never counts. Under `day = (SELECT max(day) FROM n)`, each repeat then took an older day ([Z3340](bugs/Z3340-newest-snapshot-walks-backwards.md)).
+We first assumed that such a reading never counts. Under `day = (SELECT max(day) FROM n)`, each repeat then took an older day ([Z3340](bugs/fixed/Z3340-newest-snapshot-walks-backwards.md)).
 So the query is asked again, over the files that would stay new. If it lets in none, they wait for something. If it lets in any, they only lost a comparison: all that were compared,
 and that pass the other conditions, are recorded. A comparison with just the `min` of a path's column is exempt, since it works forwards through a backlog.
 Judging by the operator would miss `NOT EXISTS` and `ALL`, and asking until no file is let in would take a query for each snapshot. Neither was built.
@@ -54,4 +54,4 @@ A column is text if its sample had no value, or if any load had words there. A c
 
 A load now takes a digest of each local file that it records, before it writes. That is one more read on the coordinator, by one thread. A job keeps them for its later runs.
 Counting a moved tag as a change was rejected, since `chmod` would then load files twice under `reload`. After a `chmod`, each coordinator reads a file once more, and remembers that it is unchanged.
-A file with a moved tag and no digest [fails the load](bugs/Z3186-old-record-has-no-digest.md).
+A file with a moved tag and no digest [fails the load](bugs/fixed/Z3186-old-record-has-no-digest.md).

@@ -14,7 +14,7 @@ Two rounds of fixes each added a few shapes, and testers then found six more (Z2
 
 **Where it may be too strict.** It does not yet know whether the planner's own reason for asking about every row is one that the promise excuses. It excuses only a full join whose NULL keys depend on answers.
 
-**First result.** All the shapes that ran gave the right rows, in 21 s. Of the 160, 46 made too many calls. About half have the quotient as their key. Some fit none of the reports, and count under [Z410](bugs/Z410-limits-that-explain-excuses.md):
+**First result.** All the shapes that ran gave the right rows, in 21 s. Of the 160, 46 made too many calls. About half have the quotient as their key. Some fit none of the reports, and count under [Z410](bugs/fixed/Z410-limits-that-explain-excuses.md):
 
 | Operators, lowest first | Ending | Calls at one site | Bound |
 |---|---|---|---|

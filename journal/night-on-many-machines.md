@@ -16,7 +16,7 @@ At 14dc257b: 50 million tickets, a job of 10 million at 30,000 requests/s, and M
 
 Both jobs' rows were right, and no limit was passed. But the benchmark failed, since the feed and the analysts got errors from the store. Only 47.2% of the quota was useful, the analysts' p99 was 114 s, and the second job was 294 s late, at 70.3% of the live price.
 
-Before the slow disk, spells of 10 s used 23% to 94% of the quota. After it, the store did not recover for the rest of the run: [Z1433](bugs/Z1433-readers-keep-a-slow-store-down.md).
+Before the slow disk, spells of 10 s used 23% to 94% of the quota. After it, the store did not recover for the rest of the run: [Z1433](bugs/fixed/Z1433-readers-keep-a-slow-store-down.md).
 
 ## 80 workers on 64 machines
 10 billion tickets, of which only the job's 40 million have whole texts, on MinIO over 16 machines. Loading them took 739 s, with MinIO's cores full. The quota was 60,000 requests/s.
@@ -28,7 +28,7 @@ The kill of the leader did not happen, probably because its script could not log
 
 The rest went badly, since the store's cores were still full:
 
-- The job had made its 25.5 million calls after 514 s, but committed only after about 1,050, just as the analysts were stopped: [Z1434](bugs/Z1434-commits-stall-on-a-busy-store.md). Meanwhile it started over at least twice, and moved once between live coordinators.
+- The job had made its 25.5 million calls after 514 s, but committed only after about 1,050, just as the analysts were stopped: [Z1434](bugs/fixed/Z1434-commits-stall-on-a-busy-store.md). Meanwhile it started over at least twice, and moved once between live coordinators.
 - It had 40 million distinct ids and no NULL. Its values and the gateways' peaks were not checked, since the benchmark was stopped.
 - The job with a deadline was never accepted.
 - Before any fault, the analysts' median was 4 to 14 s. It was 2 to 5 s once the job's calls had ended.
@@ -56,6 +56,6 @@ It ran 51903841 on 64 machines as before, with 10 billion rows, 1,000 analysts a
 - Commits no longer stalled for minutes, but came only every 2 to 22 s. No batch was created for the job with a deadline, and most of the benchmark's own logins or status queries timed out.
 - The median machine used 21% of its cores, and the store's busiest ones 75% to 100%.
 - The pause was not traced. The job had read 5.5 million stored answers by then, so it may have been redoing pieces.
-- The leader was killed at 227 s, in a commit, and MinIO lost the catalog's head: [Z1800](bugs/Z1800-minio-loses-the-head.md).
+- The leader was killed at 227 s, in a commit, and MinIO lost the catalog's head: [Z1800](bugs/fixed/Z1800-minio-loses-the-head.md).
 
 So the answer to question 4 is no. Question 5 is open: the whole-table job was not run.

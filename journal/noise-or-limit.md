@@ -1,6 +1,6 @@
 # Noise or a limit
 
-**The problem.** Refusals at a gateway's limit call for a lower rate. Refusals that come at any rate do not. The leader mistook each for the other: [Z192](bugs/Z192-mostly-refused-crawls.md), [Z492](bugs/Z492-real-limit-after-heavy-noise.md) and [Z3103](bugs/Z3103-tiny-limit-is-taken-for-noise.md).
+**The problem.** Refusals at a gateway's limit call for a lower rate. Refusals that come at any rate do not. The leader mistook each for the other: [Z192](bugs/fixed/Z192-mostly-refused-crawls.md), [Z492](bugs/fixed/Z492-real-limit-after-heavy-noise.md) and [Z3103](bugs/fixed/Z3103-tiny-limit-is-taken-for-noise.md).
 It only watched while the back-off and the owners' brakes moved the rate, so its samples starved, and it never checked a verdict again.
 
 **The design.** `RefusalSpell` suspects noise once refusals go on below a rate that was accepted. `HeavyNoise` then sets the rate, with the brakes off. It samples a low rate, and raises it while the odds of a refusal stay the same. Now and then it dips for a new sample.
@@ -27,4 +27,4 @@ Medians of 6 or 16 simulated seeds, from 2 to 5 minutes after the change:
 - That hid a later limit of 2, with 30% refused, until a running surplus of refusals made the leader forget the noise.
 
 **Costs.** The dips take about 3% of the rate under heavy noise. Light noise costs a tiny quota more, as the last two rows show. The worst seed of 16 used half of a quota of 50 at 90% in that time.
-[Z3600](bugs/Z3600-owners-collide-at-a-tiny-limit.md) and [Z3601](bugs/Z3601-limit-under-one-a-second.md) were fixed later, each by a mechanism of its own.
+[Z3600](bugs/fixed/Z3600-owners-collide-at-a-tiny-limit.md) and [Z3601](bugs/fixed/Z3601-limit-under-one-a-second.md) were fixed later, each by a mechanism of its own.

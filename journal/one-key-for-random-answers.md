@@ -11,8 +11,8 @@
 | All the rest | A counter, which held for one run |
 
 Each also had the number of the call site, which the plan gives. So what a user paid depended on the plan. Jobs bought answers again after a restart, a race or a restore
-([Z3801](bugs/Z3801-job-buys-random-answers-again.md), [Z4244](bugs/Z4244-first-match-buys-random-answers-again.md), [Z4245](bugs/Z4245-more-jobs-buy-random-answers-again.md), [Z4203](bugs/Z4203-raced-job-buys-random-answers-again.md), [Z328](bugs/Z328-restore-buys-samples-again.md)).
-A view replaced its own ([Z4463](bugs/Z4463-random-answers-of-a-correlated-union.md)), and four rules had a switch that held views and old jobs to 0.4.0's plans ([Z3580](bugs/Z3580-random-answers-of-jobs-under-a-limit.md)).
+([Z3801](bugs/fixed/Z3801-job-buys-random-answers-again.md), [Z4244](bugs/fixed/Z4244-first-match-buys-random-answers-again.md), [Z4245](bugs/fixed/Z4245-more-jobs-buy-random-answers-again.md), [Z4203](bugs/fixed/Z4203-raced-job-buys-random-answers-again.md), [Z328](bugs/fixed/Z328-restore-buys-samples-again.md)).
+A view replaced its own ([Z4463](bugs/fixed/Z4463-random-answers-of-a-correlated-union.md)), and four rules had a switch that held views and old jobs to 0.4.0's plans ([Z3580](bugs/fixed/Z3580-random-answers-of-jobs-under-a-limit.md)).
 
 **Decision.** Keep the fourth. `KeyRandomAnswers` gives each random call a digest of its number in the text and of its row's origin. The call is then a pure function, and enters the table of outcomes like any other.
 This supersedes the part on random answers in [row identity](row-identity.md#random-answers).
@@ -68,7 +68,7 @@ Seven views with random answers of the real 0.3.0 then made no call, with or wit
 ## A generation belongs to one view
 
 A view's answers were kept under its name for a day, so that a failed `CREATE` did not lose them. A dropped or renamed view therefore passed its answers to the next of that name, with three effects:
-two views shared random answers, replaced answers came back ([Z4464](bugs/Z4464-new-view-forgets-how-its-answers-are-keyed.md)), and the new view took another user's name into its keys ([Z363](bugs/Z363-remade-view-shares-no-answers.md)).
+two views shared random answers, replaced answers came back ([Z4464](bugs/fixed/Z4464-new-view-forgets-how-its-answers-are-keyed.md)), and the new view took another user's name into its keys ([Z363](bugs/fixed/Z363-remade-view-shares-no-answers.md)).
 
 Now a view's commit takes its generation, and no other view can. A `CREATE` inherits only from one of the same user and name that never committed. A refresh under `model_cache = 'off'` moves the view to a new generation,
 since overwriting would leave the old answers of rows that it did not select. A remade view pays for its random answers, and for what the shared store lacks.

@@ -14,7 +14,7 @@ Other work shared the machine, whose load average was 40 to 210 on 32 cores.
 | The working night, on a MinIO of four processes and 16 drives | 3 coordinators, 4 workers, 30 analysts. A worker, the leader and a gateway died | All 200,000 rows of the job, and 30,000 of one with a deadline, were right. It had no slow worker |
 | Five new rules, of the audit, stored answers and loads | nodes' and the store's faults | No breach, after a first run in which two of the rules were themselves wrong |
 
-The rule that each `only_new` file loads once, which had found Z2300, then went into `bench faults`. There its loads also join a table that is still being written, and its first run found [Z3880](bugs/Z3880-load-joins-a-new-file-to-older-tables.md).
+The rule that each `only_new` file loads once, which had found Z2300, then went into `bench faults`. There its loads also join a table that is still being written, and its first run found [Z3880](bugs/fixed/Z3880-load-joins-a-new-file-to-older-tables.md).
 It later got the fault that found Z3400, a gateway that answers nothing, and the rule that found Z3401, that each paid query has an audit record. Neither was run against the code that had those bugs.
 
 The silent gateway's first run, on HTTP/1.1, reported 2,107 requests in a second under a quota of 2,000. The fake gateway had run out of sockets. Two runs in which it did not had no violation.

@@ -1,9 +1,9 @@
 # A proof of sight
 
-**Problem.** Some gateways drop an attachment, and answer about the text alone ([Z2150](bugs/Z2150-dropped-attachment-is-answered.md)). Up to 0.5.0, `SightCheck` sent the rows first,
+**Problem.** Some gateways drop an attachment, and answer about the text alone ([Z2150](bugs/fixed/Z2150-dropped-attachment-is-answered.md)). Up to 0.5.0, `SightCheck` sent the rows first,
 held their answers, and compared the bills and answers of up to three probes. It had to spare LIMITs and budgets, so it missed a blind gateway under them
-([Z3147](bugs/Z3147-long-template-hides-a-blind-gateway.md)). Holding paid answers brought [Z3324](bugs/Z3324-check-of-sight-costs-answers.md),
-[Z4444](bugs/Z4444-throttled-routine-probe-holds-answers.md) and [Z4521](bugs/Z4521-throttled-probe-of-sight-slows-the-rows.md). This page supersedes that check.
+([Z3147](bugs/fixed/Z3147-long-template-hides-a-blind-gateway.md)). Holding paid answers brought [Z3324](bugs/fixed/Z3324-check-of-sight-costs-answers.md),
+[Z4444](bugs/fixed/Z4444-throttled-routine-probe-holds-answers.md) and [Z4521](bugs/fixed/Z4521-throttled-probe-of-sight-slows-the-rows.md). This page supersedes that check.
 
 **Decision.** The proof comes [before any row](../docs/guide/attachments.md#gateways-that-drop-attachments), and it is one that a blind model cannot give: six random digits, read back from a picture.
 Nothing is held, and no bill is read. The old check would not demand the right word, for fear of weak models. Their administrator can now declare `vouch_for`.

@@ -1,7 +1,7 @@
 # When a billed failure counts against its row
 
 **Problem.** One refusal cannot tell a bad row from a bad gateway, tier or cap. A pool compared its gateways' shares of failures, which needed about ten requests at each:
-[Z1431](bugs/Z1431-a-spell-that-leaves-no-evidence.md) measured 494 wrong NULLs in 7,000 rows. Batches judged apart, and [Z2008](bugs/Z2008-gateway-turns-bad-in-a-batch.md) had 1,490 in 1,500.
+[Z1431](bugs/fixed/Z1431-a-spell-that-leaves-no-evidence.md) measured 494 wrong NULLs in 7,000 rows. Batches judged apart, and [Z2008](bugs/fixed/Z2008-gateway-turns-bad-in-a-batch.md) had 1,490 in 1,500.
 
 **Decision.** `RouteQueue.judge` decides for live calls and batches alike.
 

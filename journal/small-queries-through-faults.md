@@ -64,7 +64,7 @@ and a piece cannot be smaller than a split. Fewer lanes would cut that in propor
 
 ## Restarts
 A worker that joins a busy cluster makes up to 20,000 calls to a stub on its loopback address, beginning within the 5 s in which it owns nothing anyway. So does an idle worker once a quota is large, which benchmarks that start their clocks later do not count. Giving it a small share first would warm the real paths, but moves shards several times.
-With no homes to hand over, a draining worker would have left at once, so it now waits for its open requests. [Z2024](bugs/Z2024-hand-over-sends-open-calls-again.md) has the coordinator's part.
+With no homes to hand over, a draining worker would have left at once, so it now waits for its open requests. [Z2024](bugs/fixed/Z2024-hand-over-sends-open-calls-again.md) has the coordinator's part.
 
 One small `bench night --faults ROLLING_RESTART` ran at 5,000 requests/s, with 11 nodes on 8 cores of a machine at a load of 60. Four workers were restarted. None of 522 queries failed, and the job paid for 176 answers more than its 504,898.
 It lost 53 s of quota in 171 s, with a p99 of 8.8 s, but used only 53% to 70% before the first restart too. **The warm-up's gain, and that of pacing the replay, were not measured by themselves.**

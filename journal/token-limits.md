@@ -33,7 +33,7 @@ An independent tester (a model) measured the use on three workers, at four bytes
 | 200,000 | 40 kB | 0.3 s | 96% | 80% |
 | 30,000 | 2 kB; 8 kB; 30 kB | 0.3 s | 99%; 96%; 76% | 93%; 75%; 25% |
 
-After [Z4120](bugs/Z4120-stall-after-a-cancel-under-a-token-limit.md)'s fix, each was within a point of that. Where the gateway closes 5% of its connections, 82% is used, and was 98%.
+After [Z4120](bugs/fixed/Z4120-stall-after-a-cancel-under-a-token-limit.md)'s fix, each was within a point of that. Where the gateway closes 5% of its connections, 82% is used, and was 98%.
 
 The chosen option was once undone because four cases of `QuotaUseTest` failed. Their stand-in for the permits counted the spare tokens toward the pace, which the real permits never did. It now has a minute's window instead, and those cases pass unchanged.
 

@@ -2,8 +2,8 @@
 
 ## The problem
 
-`ObjectStore` assumed that a write which is cut off leaves the old value or the new. A distributed MinIO can also leave nothing ([Z1800](bugs/Z1800-minio-loses-the-head.md)),
-or the new value for a while ([Z2353](bugs/Z2353-the-head-goes-back.md)). The head is overwritten at every commit, so one killed coordinator could stop the cluster.
+`ObjectStore` assumed that a write which is cut off leaves the old value or the new. A distributed MinIO can also leave nothing ([Z1800](bugs/fixed/Z1800-minio-loses-the-head.md)),
+or the new value for a while ([Z2353](bugs/fixed/Z2353-the-head-goes-back.md)). The head is overwritten at every commit, so one killed coordinator could stop the cluster.
 
 ## Options for the head
 
@@ -21,10 +21,10 @@ Only the last was built. The others were ruled out by reasoning.
 ## What went wrong on the way
 
 **One copy was believed after all.** A read took the log's end from the first heads that it saw, and only then mended the missing one. If that had only been denied, and the survivor was a late write, the read was old.
-`CutWritesTest` failed on it at seed 14. The first diagnosis was a guess: that both heads had been undone, which no reader can see ([Z3200](bugs/Z3200-store-shows-its-own-past.md)).
+`CutWritesTest` failed on it at seed 14. The first diagnosis was a guess: that both heads had been undone, which no reader can see ([Z3200](bugs/fixed/Z3200-store-shows-its-own-past.md)).
 Excusing that state left the seed failing, and three more of 60 with it.
 
-**A 412 was taken for proof.** Once every PUT had `If-None-Match` ([Z2000](bugs/Z2000-overwrites-lose-other-keys.md)), cutting the PUTs of all keys failed 19 inserts with "it already exists", for files that a `HEAD` did not find.
+**A 412 was taken for proof.** Once every PUT had `If-None-Match` ([Z2000](bugs/fixed/Z2000-overwrites-lose-other-keys.md)), cutting the PUTs of all keys failed 19 inserts with "it already exists", for files that a `HEAD` did not find.
 So creations were cut on a bare MinIO of four processes, sent again within 100 ms, and their drives counted:
 
 | Drives | Sent again | Cuts | Left on half the drives, where only some reads find it |
@@ -35,7 +35,7 @@ So creations were cut on a bare MinIO of four processes, sent again within 100 m
 | 16, parity 4 | with no condition | 1,463 | 0 |
 
 "After a 412, equal content is success" would so have acknowledged files that are torn, on a commoner fault than the one that it guards against. A write that finds its own earlier attempt now writes over it.
-Log entries had always been written that way, which is [Z3201](bugs/Z3201-torn-log-entries.md).
+Log entries had always been written that way, which is [Z3201](bugs/fixed/Z3201-torn-log-entries.md).
 
 **The first drill lost no head.** Killing at any cut lost none in 20 cuts, and on four drives about one cut in 100 loses it. The drill now looks at the drives, kills only after a loss, and has 16 of them.
 
@@ -54,7 +54,7 @@ Log entries had always been written that way, which is [Z3201](bugs/Z3201-torn-l
 `CutWritesTest` ran 200 seeds once, before the last changes, and five failed. Two left too few checkpoints to prune. Two showed gaps that were then closed: the tools could not read past an overwritten entry, and a node
 that was denied the first entry and both heads found no store. An independent reviewer (a model) had the test's excuses for such states taken out. In the fifth, both heads had gone back while the node's own entry was denied, and one read failed with XX001, which is part of Z3200.
 
-An independent tester (a model) then tried cut PUTs, deleted heads, killed upgrades, and stale, emptied and foreign stores, on a MinIO of one node. It found [Z3361](bugs/Z3361-verify-passes-a-missing-head.md).
+An independent tester (a model) then tried cut PUTs, deleted heads, killed upgrades, and stale, emptied and foreign stores, on a MinIO of one node. It found [Z3361](bugs/fixed/Z3361-verify-passes-a-missing-head.md).
 No tester has tried the spares, or heads that go back.
 
 ## Cost

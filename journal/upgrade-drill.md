@@ -32,6 +32,6 @@ After each upgrade and restore, every row was as before, the job's rows were rig
 | Note | What was seen |
 |---|---|
 | A refused row of a pack is billed twice | It is: [Z1780](bugs/Z1780-refused-row-of-a-pack-is-bought-twice.md). |
-| Long values after many short rows fail | Computed ones do: [Z1781](bugs/Z1781-long-values-after-short-rows.md). |
+| Long values after many short rows fail | Computed ones do: [Z1781](bugs/fixed/Z1781-long-values-after-short-rows.md). |
 | A job with a deadline lists its calls again after losing a worker | As the manual says. With a worker killed during the listing of 200,000 texts, 1,536 were bought live and not 1,024. The bill rose by 0.3%, none was bought twice, and the rows were right. A slow worker was not tried. |
 | `read_file` reads at once under `UNION`, `DISTINCT` or `unnest` | As the manual says: a missing file fails the statement with 58P01. With `DISTINCT` and `unnest` applied to the paths, it fails only its row. |

@@ -2,7 +2,7 @@
 
 ## The problem
 
-An independent tester (a model) replayed replies that users of other systems had reported, and seven went wrong: [Z5100](bugs/Z5100-billed-reply-without-choices.md) to [Z5106](bugs/Z5106-cut-prompt-is-accepted.md).
+An independent tester (a model) replayed replies that users of other systems had reported, and seven went wrong: [Z5100](bugs/fixed/Z5100-billed-reply-without-choices.md) to [Z5106](bugs/fixed/Z5106-cut-prompt-is-accepted.md).
 Four had one root. Loose patterns decided what a reply meant, and a match could fail a row. The other three trusted a 200 without reading its name, counts or coding. No provider was called for any of this.
 
 ## Wordings
@@ -32,8 +32,8 @@ The requested name is often not the one in the reply, so refusing all others wou
 - **The probes are outside the budget.** At first they were not, and a budget of one call for each row failed. If the gateway refuses them, the held replies vote instead.
 - **A reply that counts no tokens shows nothing.** A guardrail's notice that echoed the requested name once unseated the name that had been learned.
 - **The name is not kept in the store.** That would protect such a worker too, but needs a new kind of file, with its backup, erasure and loss.
-- **Probes go before a batch is written,** and each line records the name that they had. At first the lines voted, and a fallback that wrote a whole batch won ([Z5201](bugs/Z5201-fallbacks-first-batch-is-stored.md)). Probing only when a batch has an unknown name would spare most gateways their one probe, but answers that come after a cancel have no job left to probe for them.
-- **A text that only another model answers fails the statement.** It first failed its row, as an unexplained 400 does, and a router that picks a model by the text then made good rows NULL ([Z5490](bugs/Z5490-router-makes-good-rows-null.md)). Counting such rows would still have lost the first few. The price is that one text which a gateway always hands to a fallback stops a job, until that is declared or switched off.
+- **Probes go before a batch is written,** and each line records the name that they had. At first the lines voted, and a fallback that wrote a whole batch won ([Z5201](bugs/fixed/Z5201-fallbacks-first-batch-is-stored.md)). Probing only when a batch has an unknown name would spare most gateways their one probe, but answers that come after a cancel have no job left to probe for them.
+- **A text that only another model answers fails the statement.** It first failed its row, as an unexplained 400 does, and a router that picks a model by the text then made good rows NULL ([Z5490](bugs/fixed/Z5490-router-makes-good-rows-null.md)). Counting such rows would still have lost the first few. The price is that one text which a gateway always hands to a fallback stops a job, until that is declared or switched off.
 
 Embeddings keep their own check, which is in the store and fails the statement at the first difference.
 
@@ -48,7 +48,7 @@ An independent tester (a model) broke the first version three times. Its bound o
 And a server that leaves its cache's tokens out of every count made good rows NULL under a long instruction. No count tells that from a cut, and an option that turned the check off left the default wrong.
 So the bound leaves the instruction out. The price is that a cut which only a long instruction causes does not show. 
 
-A start that the texts themselves share is left out by such a server too ([Z5271](bugs/Z5271-shared-start-passes-for-a-cut.md)). One reply cannot tell that from a cut, but the context's size can, and any larger count shows it.
+A start that the texts themselves share is left out by such a server too ([Z5271](bugs/fixed/Z5271-shared-start-passes-for-a-cut.md)). One reply cannot tell that from a cut, but the context's size can, and any larger count shows it.
 So a chat reply with a low count is held, as one under an unknown name is, until another reply has counted enough or a probe as long has been answered. Asking about the row again behind a nonce needed no holding, but bought a whole first wave twice.
 The probe's every line has its nonce, since a server that cuts may keep the end of a text, and would find that cached. One name in front of servers with different contexts can now hide a cut at the smaller one.
 

@@ -1,14 +1,14 @@
 # Where draws belong
 
 **Problem.** The planner holds `x IN (SELECT y ...)` as one term: the subquery's rows, and the comparison `x = y` over them. That form does not say on which side a `random()` was written.
-The planner guessed it from the columns that the draw used, and a draw that used none went to the wrong side. [Z200](bugs/Z200-draw-in-a-list-is-made-once.md) mended one form, and [Z5001](bugs/Z5001-subquerys-draw-is-made-for-each-outer-row.md) and [Z5002](bugs/Z5002-left-draw-is-made-for-the-subquery.md) were three more.
+The planner guessed it from the columns that the draw used, and a draw that used none went to the wrong side. [Z200](bugs/fixed/Z200-draw-in-a-list-is-made-once.md) mended one form, and [Z5001](bugs/fixed/Z5001-subquerys-draw-is-made-for-each-outer-row.md) and [Z5002](bugs/fixed/Z5002-left-draw-is-made-for-the-subquery.md) were three more.
 
 ## The oracle
 
 PostgreSQL can count evaluations with a sequence, but we have none, and a counting function would be product code that only a test uses. So `DrawGenerator` tosses one coin in a query over 4,000 equal rows, and compares the shares of true, false and NULL.
 One toss for the statement treats all rows alike, one for each row gives a half, and two give a quarter or three. The rows are equal so that a plan which runs a subquery once for each distinct outer value shows too.
 
-Before the fix, 104 of 400 queries differed from PostgreSQL 17. Many were of kinds that nobody had reported ([Z5320](bugs/Z5320-correlated-subquery-shares-its-draws.md)). After it, none of 2,000 did. Another seed then found [Z5322](bugs/Z5322-readings-of-a-with-query-differ.md) in two of 1,500.
+Before the fix, 104 of 400 queries differed from PostgreSQL 17. Many were of kinds that nobody had reported ([Z5320](bugs/fixed/Z5320-correlated-subquery-shares-its-draws.md)). After it, none of 2,000 did. Another seed then found [Z5322](bugs/fixed/Z5322-readings-of-a-with-query-differ.md) in two of 1,500.
 
 ## The design
 

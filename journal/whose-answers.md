@@ -2,7 +2,7 @@
 
 ## The problem
 All users of a model shared its answers. [An earlier review](what-users-learn-of-each-other.md) judged that this told "one bit" to someone who already had the text. That was wrong: texts are often guessable, and a tester with only `USAGE` on a model
-learned which of two a closed table held ([Z5300](bugs/Z5300-stored-answers-confirm-a-guess.md)). Under `model_cache = 'only'` a guess costs nothing.
+learned which of two a closed table held ([Z5300](bugs/fixed/Z5300-stored-answers-confirm-a-guess.md)). Under `model_cache = 'only'` a guess costs nothing.
 
 | option | verdict |
 |---|---|

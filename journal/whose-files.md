@@ -5,8 +5,8 @@ Three rules tried to infer a file's owner, and this page supersedes them.
 
 | rule | why it failed |
 |---|---|
-| Any file in the table's warehouse ([Z2516](bugs/Z2516-table-names-any-file.md)) | The neighbours are there too |
-| Not where another table's metadata lies ([Z3198](bugs/Z3198-table-names-a-neighbours-file.md)) | An imported file has no metadata beside it, and a table that is created in another's folder has its own there |
+| Any file in the table's warehouse ([Z2516](bugs/fixed/Z2516-table-names-any-file.md)) | The neighbours are there too |
+| Not where another table's metadata lies ([Z3198](bugs/fixed/Z3198-table-names-a-neighbours-file.md)) | An imported file has no metadata beside it, and a table that is created in another's folder has its own there |
 | Only the table's own folder | Its writer chooses that |
 | **Only folders that an administrator gave to the table's name** | Chosen. Nothing in a table's metadata counts, and the search for owners is deleted, with its listings |
 
@@ -26,7 +26,7 @@ A table's own folders are kept in the catalog's entry. Nodes then read one entry
 
 ## The caches
 
-The check ran when a file was opened, and a cached file is not opened ([Z5321](bugs/Z5321-lakes-tables-share-their-caches.md)). Checking before each use of a cache would have served for folders, but keys that a catalog hands out can be checked only by using them.
+The check ran when a file was opened, and a cached file is not opened ([Z5321](bugs/fixed/Z5321-lakes-tables-share-their-caches.md)). Checking before each use of a cache would have served for folders, but keys that a catalog hands out can be checked only by using them.
 A scanner for each table would have multiplied the caches' memory. So each entry's key now includes the table that read it. Two tables that share a file each read it once.
 
 ## The oracle

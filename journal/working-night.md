@@ -17,8 +17,8 @@ These were made by reasoning, and only the chosen ones were built.
 ## What it found
 The first runs had 2 million tickets, 10,000 requests/s, 6 workers, 200 analysts and 60 scans, on 32 cores whose load was 60 to 100 with other work. So their times say little. No row was wrong, and no limit was passed.
 
-- Beside the scans, the slow worker was not left out: [Z1410](bugs/Z1410-slow-worker-among-busy-ones.md). It was found after 200 s before the fix, and within 30 s after it, in one run each.
-- Meanwhile the leader ran out of native memory: [Z1411](bugs/Z1411-expired-requests-fill-native-memory.md). The first guess was that Netty's allocator kept its large chunks. But 80 peers that sent it messages of up to 2 MB made it hold only 30 MB.
+- Beside the scans, the slow worker was not left out: [Z1410](bugs/fixed/Z1410-slow-worker-among-busy-ones.md). It was found after 200 s before the fix, and within 30 s after it, in one run each.
+- Meanwhile the leader ran out of native memory: [Z1411](bugs/fixed/Z1411-expired-requests-fill-native-memory.md). The first guess was that Netty's allocator kept its large chunks. But 80 peers that sent it messages of up to 2 MB made it hold only 30 MB.
   A run with the detection of slow workers turned off showed one full socket, with 332 writes waiting behind it.
 - A dead gateway was logged once for each statement and owner: about 700 lines a worker in 80 s. It is now logged once a minute.
 
@@ -28,9 +28,9 @@ The deadline was met at 50.9% of the live price. The analysts' p50 was 2.0 s and
 ### At its full size
 On 32 idle cores, 8670fe69 made useful calls with 44.7% of the quota, and the analysts' p99 was 18.9 s. Scaled-down runs on a busy machine then showed four causes. Their parts in that figure are not known.
 
-- Fencing off the slow worker could stop every owner: [Z1524](bugs/Z1524-fenced-home-stops-all-calls.md).
-- The scans took the cores from the calls, and the memory from small queries: [Z1520](bugs/Z1520-scans-keep-calls-from-the-cores.md) and [Z1521](bugs/Z1521-one-users-scans-fill-the-pool.md).
-- Queries listed each other's files: [Z1522](bugs/Z1522-each-query-lists-all-outcomes.md).
+- Fencing off the slow worker could stop every owner: [Z1524](bugs/fixed/Z1524-fenced-home-stops-all-calls.md).
+- The scans took the cores from the calls, and the memory from small queries: [Z1520](bugs/fixed/Z1520-scans-keep-calls-from-the-cores.md) and [Z1521](bugs/fixed/Z1521-one-users-scans-fill-the-pool.md).
+- Queries listed each other's files: [Z1522](bugs/fixed/Z1522-each-query-lists-all-outcomes.md).
 
 Of 15,650 queries, 32 failed with 40001, and were run again. A query does that if it loses a worker, or a slow home, after it has sent rows. The count fits those that were open at such a moment, but their messages were not kept.
 

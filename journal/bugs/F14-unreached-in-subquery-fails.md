@@ -15,6 +15,6 @@ tests.
 PostgreSQL fails on the first of the test's queries too, but the manual promises more. Rows that a model rejects are [K21](K21-rejected-row-fails-the-statement.md)'s.
 
 **What failed.** Commit d7336885 set the guard over any rows that a filter or a join may leave empty, and the test's four queries passed. But the guard's copy of a view's joins and aggregates ran without the
-reader's `WHERE`, so ordinary queries failed or did not end ([Z480](Z480-view-runs-on-rows-its-reader-drops.md)). That was worse, and it is undone. A fix has to copy the outer rows after those filters have come down.
+reader's `WHERE`, so ordinary queries failed or did not end ([Z480](fixed/Z480-view-runs-on-rows-its-reader-drops.md)). That was worse, and it is undone. A fix has to copy the outer rows after those filters have come down.
 
 0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.

@@ -19,5 +19,5 @@ The first test's 3 s became 10 s for busy machines. It now also requires that no
 **Open.** The tester's third query is still cancelled after 15 s. It has a sorted subquery under an outer `LIMIT 10`. The subquery runs for all 200,000 outer rows, though the first few would do.
 
 **Tried and undone** (commit 55bb86b2). For over 10 billion pairs, the subquery ran for one outer row after another. Such a query then took about 1 s, for a LIMIT of 3 or of 100, and the tester's script passed.
-But one core did the runs, and 1,000 outer rows with no partner took 4.8 s. Worse, a repeated outer value ran again, so queries that had been fast hung ([Z4461](Z4461-lateral-search-repeats-outer-values.md)).
+But one core did the runs, and 1,000 outer rows with no partner took 4.8 s. Worse, a repeated outer value ran again, so queries that had been fast hung ([Z4461](fixed/Z4461-lateral-search-repeats-outer-values.md)).
 Another attempt should take the outer rows in growing batches, and run the subquery once for each value in a batch.

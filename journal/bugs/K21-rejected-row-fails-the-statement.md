@@ -8,7 +8,7 @@ assignments. It was found a second time as M6. Model predicates are tested last,
 
 **Fixed.** A value that goes only to the result, or to the rows that are written, now waits unless it cannot fail.
 
-A key of `ORDER BY ... LIMIT` that divides or parses text no longer fails either. Rows whose key fails are sorted first, and raise their error if the model accepts them. Making a set-returning function wait for the predicate caused [Z290](Z290-cast-in-a-function-asks-about-every-row.md), and was undone.
+A key of `ORDER BY ... LIMIT` that divides or parses text no longer fails either. Rows whose key fails are sorted first, and raise their error if the model accepts them. Making a set-returning function wait for the predicate caused [Z290](fixed/Z290-cast-in-a-function-asks-about-every-row.md), and was undone.
 
 **Open.** A join's key, a subquery, a set-returning function, and sort keys that fail in other ways, as `to_date` does. Testing the predicate early on the rows whose key fails would
 put a second call node into every plan with a computed key, and so rule out a learned proxy there.

@@ -16,9 +16,9 @@ A store with two winners no longer loses a commit in 2,000 seeds. It is caught b
 A second developer (a model), who had written the second key but not this change, accepted it: no seed that had to pass was dropped, and 11065 now must pass too.
 
 **The slow worker, traced.** In seeds 5804 and 6440 the worker really is frozen twice in a row, so the verdict is right. It then has a minute's probation, and `Schedule.checkMembers` looks after 21 s. So that check asks too much, and the product is not at fault. It was left as it is.
-[Z3104](Z3104-one-request-over-the-quota.md)'s fix moved seed 5804, and the marked test now runs 6440. Of seeds 3,000 to 15,999, only it and 13676 fail, both on that check. The ledger's few tokens were not looked into.
+[Z3104](fixed/Z3104-one-request-over-the-quota.md)'s fix moved seed 5804, and the marked test now runs 6440. Of seeds 3,000 to 15,999, only it and 13676 fail, both on that check. The ledger's few tokens were not looked into.
 
 **That check is replaced.** If a worker is slow when a schedule ends, all nodes must see the same members but for that verdict. After the probation's minute they must see it lifted too. Seeds 6440 and 13676 now pass.
-The ledger's few tokens may have been [Z1151](Z1151-a-reply-without-a-payer-is-estimated.md).
+The ledger's few tokens may have been [Z1151](fixed/Z1151-a-reply-without-a-payer-is-estimated.md).
 
 Seeds 3,000 to 10,999 of `FaultScheduleTest` pass too. The bug stays open, with no failing test, because the 42,000 seeds of `ScheduleTest` were not run again, and the low use of a quota was never traced.

@@ -4,7 +4,7 @@ Found by: an independent tester (a model), on what the journal and the manual ad
 Test: `MessageOrderTest.aCancelThatOvertakesItsStatementStopsIt`
 
 Promise 3 says that a CancelRequest is lost only if it overtakes its statement by over a second. One that arrives before the statement's first byte is dropped at once, as in PostgreSQL.
-[P5](P5-cancel-just-after-its-statement.md) makes a cancel hold from the first byte on. The promise was once reworded to match, which is no fix, and has its words back.
+[P5](fixed/P5-cancel-just-after-its-statement.md) makes a cancel hold from the first byte on. The promise was once reworded to match, which is no fix, and has its words back.
 
 **No server can keep both this and the manual's other sentence,** that a cancel which arrives after its statement has ended does nothing. A cancel names a session and not a statement, so the bytes of an early one
 and of a late one are the same. b6bea6cd keeps the second, and `EarlyCancelTest.notTheStatementThatIsSentAfterALateCancel` checks it.

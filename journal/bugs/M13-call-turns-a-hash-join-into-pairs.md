@@ -22,7 +22,7 @@ Three more shapes were cancelled after 20 s, and take a few seconds at most. The
 **Cost.** The last two ask about all such rows of a side, where a list of pairs could have stopped sooner. With the thresholds set to nothing, 231 generated queries gave PostgreSQL's rows, and made 8% more calls in all.
 
 **What failed.** The comparison with an extreme was also used where the outer value is computed, as in `o.day - 7`. Finding the rows that an outer row can use then tried every pair,
-and a query of 0.2 s timed out ([Z482](Z482-computed-outer-value-tries-every-pair.md)). Those shapes got their old plan again.
+and a query of 0.2 s timed out ([Z482](fixed/Z482-computed-outer-value-tries-every-pair.md)). Those shapes got their old plan again.
 
 A second attempt held. To find the usable rows, an outer value that fails counts as a match, so that step can compare with an extreme too, and the join itself still raises the error.
 A list's computed value is taken only from those rows. Both tests had been cancelled after 3 s. Of 60 neighbours, 50 gave the rows of a plain predicate, and 10 under `OR` passed 6 s. No tester has tried this part.

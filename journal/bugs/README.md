@@ -1,7 +1,7 @@
 # Bugs
 
-One file for each bug, named by its id: whether it is fixed, who found it, its test, the cause, and what was tried. An open bug's test is marked
-`@KnownBug`, and the bug is among the [known issues](../../README.md#known-issues). A test whose failure depends on a race, the heap or the machine's
+One file for each bug, named by its id: whether it is fixed, who found it, its test, the cause, and what was tried. Open bugs are in this folder, and the others in [fixed/](fixed). An open bug's test is marked
+`@KnownBug`, and the bug is among the [known issues](../../docs/known-issues.md). A test whose failure depends on a race, the heap or the machine's
 speed is marked `intermittent`, and stays a skip when it passes: remove the mark with the fix. A shared design is told in one entry, which the others link to.
 
 ## Who tried to break the fixes
@@ -205,7 +205,7 @@ Leads that nobody has followed:
 | A `char(3)` default keeps its padding after the column becomes `text` | Not shown: it gave what PostgreSQL gives |
 | `pg_get_viewdef` of a whole-row view shows only the old columns | Z600 |
 | A nested subquery gives a false 22P02 if the middle one has no row | F14 |
-| `SELECT a FROM v UNION ALL SELECT a FROM v` counts 6 failed rows for 12 NULLs | Reproduced, and as the manual says: a row that the plan reads twice counts once ([K22](K22-failed-rows-counted-twice.md)). With the call written twice, it counted 12 |
+| `SELECT a FROM v UNION ALL SELECT a FROM v` counts 6 failed rows for 12 NULLs | Reproduced, and as the manual says: a row that the plan reads twice counts once ([K22](fixed/K22-failed-rows-counted-twice.md)). With the call written twice, it counted 12 |
 | An external table reads a renamed table that shares its folder | Z408 |
 | PyIceberg misses the least integers under `truncate`, and X4's timestamps | Z407, which is open, and Z163 |
 
@@ -213,7 +213,7 @@ Leads that nobody has followed:
 
 | Lead | Result |
 |---|---|
-| A committed generation's answers are erased | The test's own fault: [Z6](Z6-uncommitted-generations-answers.md) |
+| A committed generation's answers are erased | The test's own fault: [Z6](fixed/Z6-uncommitted-generations-answers.md) |
 | A replica that is adopted after a `CLEAR` brings answers back | No later statement uses that shelf, and the adopter erases it again by its marker. `AnswerStoreTest` now has the case |
 | A finished reply whose tokens equal the cap fails as `cut_off` | Reproduced, and as the manual says. Such prose cannot be told from a cut answer that a gateway calls finished |
 | A billed blank 200 is bought about nine times | Nine times alone and six among good rows, which is the manual's price of evidence against a row |
@@ -264,7 +264,7 @@ A reviewer (a model) who had written none of them read these changes, from b6bea
 | Z5's test | Weaker than the finder's script: it had no `EXPLAIN ANALYZE` and no conflict. `RebindingTest` now has both |
 
 Another read every changed hunk of the 49 test files that lost lines after 63404d2f. Three were weaker. `CatalogTest`'s case for K28 and `MovedCallsTest`'s unordered `LIMIT (SELECT 10)` were restored.
-K20's test, which was skipped on older kernels, was reported as restored too, but had been given 240 s there in place of 30. It now has 30 s everywhere, which [K20](K20-stalled-client-vanishes.md)'s later fix keeps from Linux 5.4.
+K20's test, which was skipped on older kernels, was reported as restored too, but had been given 240 s there in place of 30. It now has 30 s everywhere, which [K20](fixed/K20-stalled-client-vanishes.md)'s later fix keeps from Linux 5.4.
 `ModelDefinitionsTest` had lost its view with a constant call in the fix of C8, and has it again. `RebindingTest`, `MemoryPoolTest`, `MaterializedViewsTest`, `CsvShapeTest` and `ProxyTest` expect other results on purpose, for reasons that hold. The rest are as strict.
 
 A third read the changes from ad65fbf6 to 5e44a2d9. The tests of Z202, Q3 and M13 had got 20 or 30 s in place of 3 when they lost their marks, and have 3 s again. `JobEndingsTest` has its job without a model back, and two Python clients flush before they exit.
@@ -276,7 +276,7 @@ A fourth read the changes from 5e44a2d9 to d20fa891, but for `RenewedAnswersTest
 |---|---|
 | `PlanningEffortTest`'s larger sample | Stricter. The timeout and the client's 6 s are the same, and a sample that ignored the timeout now overruns them |
 | `LostCoordinatorTest`'s narrower trigger | As strict. It now takes only the statement's own commit, and the test fails if that never comes. It passed 20 times in 20 |
-| `CallPlacementTest`'s cases of Z382 | Weaker: any number of runs above one passed. Each has its exact number again. Those that asked for a single run went with [that rule](Z382-predicate-runs-twice-under-a-subquery.md), and `LostOutcomesTest` checks the rows in their place |
+| `CallPlacementTest`'s cases of Z382 | Weaker: any number of runs above one passed. Each has its exact number again. Those that asked for a single run went with [that rule](fixed/Z382-predicate-runs-twice-under-a-subquery.md), and `LostOutcomesTest` checks the rows in their place |
 | Z492's `intermittent` | Needless, and it would have hidden a fix: the simulation is seeded, and gave the same share five times. Removed |
 | Z406's and Z473's `intermittent` | Kept. The reader may find the other coordinator alive and have it flush, and Z473 depends on the timing of a kill. Z473's test threw its query's result away, and now checks it |
 | F14's mark | Back with its fix undone, on the same assertions |
@@ -300,13 +300,13 @@ Independent testers (models) each had half an hour on a real cluster.
 
 ## What the fixes cost
 
-After the first fixes since b6bea6cd, [the reference job](../earlier-benchmarks.md#the-reference-job) took the same time and calls as at b6bea6cd, and about a quarter more CPU. That rise came with the fixes that include [P4](P4-two-answers-when-shards-move.md)'s copies, and was not traced further.
+After the first fixes since b6bea6cd, [the reference job](../earlier-benchmarks.md#the-reference-job) took the same time and calls as at b6bea6cd, and about a quarter more CPU. That rise came with the fixes that include [P4](fixed/P4-two-answers-when-shards-move.md)'s copies, and was not traced further.
 Costs that it does not meet are in each entry, and in the [changelog](../../CHANGELOG.md) where users must act.
 
 **Most fixes since 0.4.0 (87087111) have no measured cost.** Where neither an entry nor the design that it links to gives a figure, no measurement was recorded: take its cost in time, memory and calls as not measured.
 That does not mean that it is free. A cost without a figure, such as "one more read" or "nothing", is no measurement either. Most [benchmarks](../../docs/internals/benchmarks.md) have no figure from after these fixes. [The reference job and 50 writers](../closing-checks-of-0.5.0.md#cost) do.
-What a fix now refuses is among the changelog's steps. Measured costs include those of [full refreshes](Z3383-full-refresh-is-slow.md), [joins through views](Z3384-readers-join-holds-the-large-side.md),
-[rare matches under a LIMIT](Z3804-rare-matches-one-call-at-a-time.md), [replacements on a lone worker](Z3140-replacements-lost-with-their-writer.md), [token limits](../token-limits.md#open-requests) and [commits](../../docs/internals/storage-benchmarks.md#a-fed-table).
+What a fix now refuses is among the changelog's steps. Measured costs include those of [full refreshes](fixed/Z3383-full-refresh-is-slow.md), [joins through views](Z3384-readers-join-holds-the-large-side.md),
+[rare matches under a LIMIT](Z3804-rare-matches-one-call-at-a-time.md), [replacements on a lone worker](fixed/Z3140-replacements-lost-with-their-writer.md), [token limits](../token-limits.md#open-requests) and [commits](../../docs/internals/storage-benchmarks.md#a-fed-table).
 
 ## Changed tests of 0.5.0
 
@@ -317,7 +317,7 @@ A reviewer (a model) read the changes from 3d342936 to 3125b165. It did not read
 | `ApplicantTest` | Two tests had been overwritten by mistake. Restored |
 | M13's two tests, and `PlanningEffortTest` | Their limit of 3 s is back, the last after a warm-up |
 | K17's test | Looser: 10 s for 3 s, since it takes up to 2 s on a busy machine. The bug took minutes |
-| Z2011's test | Its workload was changed after a failure. The old one is back, as [Z3525](Z3525-statement-ends-before-its-audits.md) |
+| Z2011's test | Its workload was changed after a failure. The old one is back, as [Z3525](fixed/Z3525-statement-ends-before-its-audits.md) |
 | `StalledLinkTest` | It no longer requires a reason that lasts 12 s, since the job now goes on |
 | K26's seed | It moved from 5804 to 6440. The old seed must pass |
 | Z3200's test | Narrower: it undoes only writes that were cut off |

@@ -13,7 +13,7 @@ fails only if a row reaches it. The `EXISTS` and `LATERAL` tests were cancelled 
 **Cost.** One more read of the inner table, up to its first row that passes.
 
 **What failed.** The first version also moved a look-up that can find two rows away from a model predicate, or another subquery, that protected it, and two new tests failed with 21000.
-It did the same below a `HAVING` ([Z483](Z483-moved-key-loses-a-higher-condition.md)).
+It did the same below a `HAVING` ([Z483](fixed/Z483-moved-key-loses-a-higher-condition.md)).
 
 **A second fix.** For such keys, `HashSoundKeys` tests each outer row for whether its key computes. Those rows get a hashed copy of the subquery. Only the others run it as written, behind all that protects it.
 The test on 200,000 rows beside a model predicate now passes. It costs a second copy of the subquery, and up to three more of the look-up.

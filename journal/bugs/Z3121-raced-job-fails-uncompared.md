@@ -3,7 +3,7 @@ Status: open
 Found by: an independent reviewer (a model), on what the journal admits
 Test: `NarrowedReadingsTest.aJobWithAnswersInASubqueryCommitsAfterARace`
 
-This is a regression from the fix of [Z420](Z420-aggregated-answers-confirm-nothing.md). A job that loses a race, while a source has changed too, compares its changes with what the present sources would give.
+This is a regression from the fix of [Z420](fixed/Z420-aggregated-answers-confirm-nothing.md). A job that loses a race, while a source has changed too, compares its changes with what the present sources would give.
 If that would buy answers for new rows, it used to leave out the contested changes and commit. Since that fix it fails with 40001, even where the sources agree. Three passing cases were changed to expect that, and the manual listed it as a rule.
 They are back as expected failures.
 

@@ -5,7 +5,7 @@ Test: `PoolTest.refusedRowsDoNotHoldAJobToTheSmallestQuota`
 
 With quotas of 300 a second and 60 a minute, and 60 of 1,200 rows filtered, a job takes 62 s where 0.4.0 took 5 s. It misses a deadline of 40 s.
 
-The fix of [Z1431](Z1431-a-spell-that-leaves-no-evidence.md) causes it, and stays, since that bug gave wrong NULLs. A bound on the wait would bring them back where they were worst: 494 with quotas of 1,000 and 10. Asking the first gateway again after a pause, and leaving time in a deadline's plan, were not tried.
+The fix of [Z1431](fixed/Z1431-a-spell-that-leaves-no-evidence.md) causes it, and stays, since that bug gave wrong NULLs. A bound on the wait would bring them back where they were worst: 494 with quotas of 1,000 and 10. Asking the first gateway again after a pause, and leaving time in a deadline's plan, were not tried.
 
 The test cannot pass while two promises hold. A billed failure counts only once a second gateway agrees, so the 60 rows need 60 requests there, and its quota allows those in no less than a minute. Asking the first gateway again breaks the first promise, and gives wrong NULLs wherever its refusals last. A deadline's plan cannot know the share of refusals in advance.
 

@@ -3,7 +3,7 @@ Status: open
 Found by: the developer who fixed Z3048
 Test: `RestoredStoreTest.aJobSamplesThePartnersOfEachRowAsBefore`
 
-The seed of [Z3048](Z3048-resumed-job-samples-anew.md) needs the origin of each row. An independent tester (a model) found that it missed a join's `ON` too (Z3705).
+The seed of [Z3048](fixed/Z3048-resumed-job-samples-anew.md) needs the origin of each row. An independent tester (a model) found that it missed a join's `ON` too (Z3705).
 
 **Fixed** for uncorrelated subqueries, an inner join's `ON`, and draws above a `WITH` query or a view. Of their three tests, that of a subquery was seen to fail first for this reason. In such a job, `WITH` queries now carry their rows' origins.
 

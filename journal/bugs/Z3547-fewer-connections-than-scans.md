@@ -3,7 +3,7 @@ Status: open
 Found by: a developer (a model), fixing Z3422
 Test: `FullDiskJoinTest.theSideThatWaitsGivesUpItsConnection`, `PostgresCatalogTest.theSidesOfAJoinTakeTurnsAtOneConnection`, `PostgresCatalogTest.rowsThatWaitedOnTheDiskAreUnchanged`
 
-Under `CONNECTION LIMIT 2`, the snapshot had one connection, and the side that must wait could take the other. The statement failed after two minutes. Others who took the connections that [Z3422](Z3422-join-waits-for-its-own-connections.md) counted on could do the same.
+Under `CONNECTION LIMIT 2`, the snapshot had one connection, and the side that must wait could take the other. The statement failed after two minutes. Others who took the connections that [Z3422](fixed/Z3422-join-waits-for-its-own-connections.md) counted on could do the same.
 
 A reader cannot hang up and go on later, since a view need not give its rows in the same order again. Copying the rows first when connections are few would not help against those others.
 

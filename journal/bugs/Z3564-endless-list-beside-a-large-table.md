@@ -8,5 +8,5 @@ So it is, as in 0.4.0, for a correlated subquery with its own LIMIT, a division 
 
 Always streaming is one line, in `StreamedLists.holdsLeft`. It was rejected, since every short recursion under a LIMIT would then bring a table of any size to one node. A fix would run the list for a while, and choose the plan by whether it ended.
 
-Since [Z3563](Z3563-long-list-in-second-place.md) was narrowed, this holds for a list in a union or on the right of a join too, which gave any rows before.
+Since [Z3563](fixed/Z3563-long-list-in-second-place.md) was narrowed, this holds for a list in a union or on the right of a join too, which gave any rows before.
 A join of two lists also sorts the partners of each leading row, and so waits for one row after the LIMIT's last. If an endless list has none that passes, it hangs. No fix was tried.

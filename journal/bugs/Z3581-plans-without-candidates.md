@@ -15,8 +15,8 @@ These keep the streaming plan, with the gaps that [candidates first](../candidat
 | `dense_rank`, `ntile`, `nth_value` and their like, a running total, or a frame of over 100 rows | No lookup is written for them, or it would take quadratic time |
 | A group with an answer among its keys, beside plain ones | Its candidates are not listed |
 | A view that hides rows or looks them up by answers, whose tables the reader may not read | The reader's conditions must not decide what is asked |
-| A join on an answer, where the plain keys leave over 1,000 pairs and over two for each row | Each pair would be a trial ([Z3802](Z3802-limit-tries-every-label-with-every-row.md)) |
-| A model predicate beside a condition on a plain subquery that may find two rows | Trials would ask first ([Z4161](Z4161-trials-ask-before-a-looked-up-key.md)) |
+| A join on an answer, where the plain keys leave over 1,000 pairs and over two for each row | Each pair would be a trial ([Z3802](fixed/Z3802-limit-tries-every-label-with-every-row.md)) |
+| A model predicate beside a condition on a plain subquery that may find two rows | Trials would ask first ([Z4161](fixed/Z4161-trials-ask-before-a-looked-up-key.md)) |
 | Over 40 lookups | Each takes a join and a fragment |
 
 Only the test's three, the random answer about a pair and the computed count were run. No fix was tried.

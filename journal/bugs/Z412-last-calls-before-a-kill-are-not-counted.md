@@ -7,7 +7,7 @@ After both workers of a job were killed, the gateway had seen 4,029 requests, an
 `system.jobs` showed 736 of 957.
 
 Workers report what they have sent every so often, and a coordinator saves that every 5 s. Budgets and daily limits hold all the same, since they count a lost node's whole share as spent
-([K11](K11-killed-coordinator-voids-budgets.md)).
+([K11](fixed/K11-killed-coordinator-voids-budgets.md)).
 
 **No count can be exact.** Recording a request and sending it are two steps. Whichever is first, a kill just after it and a kill just before or after the other can leave the same record, with different counts at the gateway, which cannot be asked. A reply's tokens die with the node in the same way. The gap could be narrowed, or shown beside the figure. No fix was tried.
 

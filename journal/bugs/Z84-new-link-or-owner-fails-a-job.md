@@ -3,7 +3,7 @@ Status: open
 Found by: an independent tester (a model), on the fixes for files and backups
 Test: `FilePathsTest.copyGoesOnWithAFileThatGotAnotherNameOrMode`, `FilePathsTest.aFileThatGotAnotherNameOrModeIsStillRead`, `FilePathsTest.aLargeFileThatGotAnotherNameOrModeIsStillRead`
 
-The tag of [J10](J10-replaced-file-read-at-its-old-length.md) holds the inode's time of change, which `chown`, `chmod` and `ln` move too. A
+The tag of [J10](fixed/J10-replaced-file-read-at-its-old-length.md) holds the inode's time of change, which `chown`, `chmod` and `ln` move too. A
 job then failed with 40001, and could only be dropped.
 
 Leaving that time out would bring back a wrong answer, for a file that is overwritten at the same size and given its old time of writing.
