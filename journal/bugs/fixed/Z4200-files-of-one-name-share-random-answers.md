@@ -16,7 +16,7 @@ A file with a namesake leaves it when it is rewritten, and a refresh under `mode
 **Measured** on a store of 0.4.0, with views over Parquet files of equal and of distinct names, over a lake, and in an unfinished job: the first refresh bought no stored answer again, each new file got its own answers, and `'off'` mended the spoiled views.
 
 **What it cost.**
-- Answers that 0.4.0 shared stay shared until a refresh under `'off'`. So can those of a namesake that came between its last refresh and the next one, if it is in a lake or has an older time, since nothing then tells it from a file that was paid for. The [data checks](../../../docs/operate/data-checks.md#materialized-views) find both.
+- Answers that 0.4.0 shared stay shared until a refresh under `'off'`. So can those of a namesake that came between its last refresh and the next one, if it is in a lake or has an older time, since nothing then tells it from a file that was paid for. The [data checks](../../../releases/0.5.0.md#materialized-views) find both.
 - Rows of a file that moves to another folder are asked about again. So, once, are those of a namesake that was rewritten since 0.4.0 read it, or that only a failed refresh or a dropped view of 0.4.0 had read.
 - An older view keeps about 20 bytes for each listed file in the catalog. One over a lake is refreshed in full once, with no calls.
 

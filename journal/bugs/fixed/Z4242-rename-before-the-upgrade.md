@@ -10,7 +10,7 @@ This is [Z2152](Z2152-later-header-is-not-checked.md) on an upgraded table. 0.4.
 `aColumnThatWasRenamedBeforeTheUpgradeIsNotReadAsNull` was seen to fail first. A tester then found [Z4420](Z4420-check-of-renames-sees-one-scan.md) and [Z4421](Z4421-rename-after-another-change.md).
 
 **What is left.** If the renamed column was the last, and others have been added since, the record is `i,s,txt,z` and the header `i,txt,z`. Dropping `s` leaves exactly the same, and such a load is right.
-Only the old files could tell, and users delete those; reading the ones that remain was not tried. A rename back to an earlier name is missed too, and so may be one of several if another's new name is read. A load that picks its files by a model's answers is not checked either. [The data checks](../../../docs/operate/data-checks.md#loads) find the NULLs.
+Only the old files could tell, and users delete those; reading the ones that remain was not tried. A rename back to an earlier name is missed too, and so may be one of several if another's new name is read. A load that picks its files by a model's answers is not checked either. [The data checks](../../../docs/operate/upgrading.md#comparing-a-table-with-its-files) find the NULLs.
 
 **Cost.** A load that reads a dropped column needs `union_by_name => true` once, if it leaves a later one unread that could be its new name: one that ends the header, or stands before an older one.
 
