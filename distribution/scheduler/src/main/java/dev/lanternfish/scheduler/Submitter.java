@@ -10,6 +10,16 @@ public interface Submitter {
   /** Asked at each renewal of a job's lease. While it is false, the calls pause. Must not block. */
   boolean isFresh();
 
+  /** Empty unless someone has asked where the time goes. */
+  default Optional<TimeAccount> time() {
+    return Optional.empty();
+  }
+
+  /** Counts the time until the result is closed for this step. */
+  default TimeAccount.Span spend(TimeAccount.Step step) {
+    return time().map(account -> account.in(step)).orElse(() -> {});
+  }
+
   default boolean isAdministrator() {
     return false;
   }

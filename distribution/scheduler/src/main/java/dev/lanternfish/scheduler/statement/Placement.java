@@ -8,10 +8,12 @@ import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.scheduler.protocol.Assignment;
 import dev.lanternfish.scheduler.protocol.AssignmentFailure;
+import dev.lanternfish.scheduler.protocol.Funnel;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
+import dev.lanternfish.scheduler.task.OpenCalls;
 import dev.lanternfish.scheduler.task.RootTies;
 import dev.lanternfish.tables.schema.ScannedSchema;
 import dev.lanternfish.tables.spi.Split;
@@ -210,6 +212,15 @@ final class Placement {
     } else if (!ended.isDone()) {
       statement.node.rpc().call(node, TaskMethods.STOP, id);
     }
+  }
+
+  /** Of another node's it knows only what the last report said, and so of none that is unsent. */
+  OpenCalls openCalls() {
+    if (isLocal()) {
+      return statement.scheduler.host.openCalls(id);
+    }
+    Funnel all = report.tasks().stream().map(Report.Task::funnel).reduce(Funnel.NONE, Funnel::plus);
+    return new OpenCalls(all.asked(), all.answered(), 0);
   }
 
   Report report() {

@@ -10,11 +10,14 @@ import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Scan;
+import dev.lanternfish.scheduler.TimeAccount;
+import dev.lanternfish.scheduler.TimeAccount.Step;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.protocol.TaskMethods.SplitRequest;
+import dev.lanternfish.scheduler.task.OpenCalls;
 import dev.lanternfish.scheduler.task.RootTies;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.spi.SplitGroup;
@@ -37,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PlanAttempt implements Placement.Splits {
   private static final long TICK_MILLIS = 200;
+  private static final long SAMPLE_MILLIS = 100;
 
   final PageQueue result;
   final ResultBuffers buffers;
@@ -383,6 +387,25 @@ final class PlanAttempt implements Placement.Splits {
     if (last.tasks().isEmpty()) {
       failure.complete(requireNonNull(last.failure()));
     }
+  }
+
+  /** Notes what it waits for now, and again and again until it stops. */
+  void keepAccount(TimeAccount time) {
+    synchronized (this) {
+      if (stopped) {
+        return;
+      }
+    }
+    time.refine(step());
+    statement.scheduler.host.timer().schedule(() -> keepAccount(time), SAMPLE_MILLIS, MILLISECONDS);
+  }
+
+  /** What it waits for. */
+  Step step() {
+    return placements.stream()
+        .map(Placement::openCalls)
+        .reduce(OpenCalls.NONE, OpenCalls::plus)
+        .step();
   }
 
   List<Report> reports() {

@@ -17,6 +17,8 @@ import dev.lanternfish.scheduler.Demand;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
 import dev.lanternfish.scheduler.Submitter;
+import dev.lanternfish.scheduler.TimeAccount;
+import dev.lanternfish.scheduler.TimeAccount.Step;
 import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import dev.lanternfish.tables.spi.SplitGroup;
 import io.trino.spi.Page;
@@ -101,13 +103,7 @@ final class StreamingStatement implements Execution {
         if (current.buffers.hasPages() && !holdsRows(current)) {
           return giveToReader(current);
         }
-        CompletableFuture.anyOf(
-                current.result.ready(),
-                current.failure,
-                cancelled,
-                evicted,
-                current.buffers.hasPages() ? requireNonNull(heldTooLong) : cancelled)
-            .join();
+        awaitNews(current);
         if (evicted.isDone()) {
           makeWay(current);
           continue;
@@ -132,7 +128,9 @@ final class StreamingStatement implements Execution {
           failures.checkAtEnd(tally());
           submitter.ended(tally().totals());
           finished = true;
-          close();
+          try (var _ = submitter.spend(Step.FIGURES)) {
+            close();
+          }
           statement.checkAnswered(tally());
         }
       }
@@ -140,6 +138,18 @@ final class StreamingStatement implements Execution {
     } catch (RuntimeException e) {
       cancel(SqlException.from(e));
       throw e;
+    }
+  }
+
+  private void awaitNews(PlanAttempt current) {
+    try (var _ = submitter.time().map(time -> time.in(current.step())).orElse(null)) {
+      CompletableFuture.anyOf(
+              current.result.ready(),
+              current.failure,
+              cancelled,
+              evicted,
+              current.buffers.hasPages() ? requireNonNull(heldTooLong) : cancelled)
+          .join();
     }
   }
 
@@ -175,11 +185,13 @@ final class StreamingStatement implements Execution {
     whole.stop();
     CompletableFuture<?> figures =
         whole.lastReports().completeOnTimeout(null, LAST_REPORTS_MILLIS, MILLISECONDS);
-    if (statement.context.models().failuresBecomeNull()) {
-      CompletableFuture.anyOf(whole.lastCountsOfCalls(), cancelled).join();
-      statement.checkCancelled();
+    try (var _ = submitter.spend(Step.FIGURES)) {
+      if (statement.context.models().failuresBecomeNull()) {
+        CompletableFuture.anyOf(whole.lastCountsOfCalls(), cancelled).join();
+        statement.checkCancelled();
+      }
+      figures.join();
     }
-    figures.join();
     return !whole.failure.isDone();
   }
 
@@ -232,7 +244,9 @@ final class StreamingStatement implements Execution {
     statement.awaitRelease();
     if (!opened) {
       opened = true;
-      statement.open();
+      try (var _ = submitter.spend(Step.SPLITS)) {
+        statement.open();
+      }
       reserve = Reserves.of(statement, submitter);
       if (isSmall() && statement.context.models().hedging()) {
         statement.workers.keepOff(statement.node.calls()::isLate);
@@ -244,7 +258,8 @@ final class StreamingStatement implements Execution {
     }
     queued = true;
 
-    try (AdmissionLine.Place place = statement.scheduler.lineFor(statement, reserve).join()) {
+    try (var _ = submitter.spend(Step.QUEUE);
+        AdmissionLine.Place place = statement.scheduler.lineFor(statement, reserve).join()) {
       CompletableFuture.anyOf(place.reached(), cancelled).join();
       try (var waiter = statement.scheduler.retriesFor(statement, reserve).join()) {
         while ((tried = tryAttempt()) == null) {
@@ -266,10 +281,14 @@ final class StreamingStatement implements Execution {
       workers = statement.scheduler.forFewCalls(workers);
     }
     PlanAttempt tried = new PlanAttempt(statement, reserve, workers);
-    if (!tried.tryStart(cancelled) && !tried.failure.isDone()) {
-      tried.discard();
-      return null;
+    try (var _ = submitter.spend(Step.TASKS)) {
+      if (!tried.tryStart(cancelled) && !tried.failure.isDone()) {
+        tried.discard();
+        return null;
+      }
     }
+    submitter.time().ifPresent(TimeAccount::attempted);
+    submitter.time().ifPresent(tried::keepAccount);
     attempt = tried;
     cancelled.thenRun(tried::discard);
     tried.slowed.thenRun(() -> evicted.complete(null));

@@ -144,6 +144,10 @@ final class HostedTasks {
     tasks.getFirst().raise(allowance);
   }
 
+  OpenCalls openCalls() {
+    return tasks.stream().map(Task::openCalls).reduce(OpenCalls.NONE, OpenCalls::plus);
+  }
+
   boolean wasStarted() {
     return started.get();
   }

@@ -238,6 +238,17 @@ final class Task {
     return done;
   }
 
+  OpenCalls openCalls() {
+    long unsent =
+        spec.fragment()
+            .root()
+            .descendants()
+            .flatMap(node -> node instanceof ModelCall call ? call.asks().stream() : Stream.empty())
+            .mapToLong(ask -> callers.stream().mapToLong(each -> each.unsent(ask.site())).sum())
+            .sum();
+    return new OpenCalls(counters.asked(), counters.answers(), unsent);
+  }
+
   long bufferedBytes() {
     return context.memory().bytes();
   }

@@ -172,6 +172,10 @@ public final class TaskHost implements AutoCloseable {
     }
   }
 
+  public OpenCalls openCalls(long id) {
+    return hosted.get(id) instanceof HostedTasks tasks ? tasks.openCalls() : OpenCalls.NONE;
+  }
+
   /** An outlet of a task that was prepared here and has not ended. */
   public RemoteOutlet outlet(long id) {
     return exchanges.outlet(id).orElseThrow(() -> gone("it has dropped the tasks"));

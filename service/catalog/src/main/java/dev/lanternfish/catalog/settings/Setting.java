@@ -31,6 +31,9 @@ public enum Setting {
   MODEL_SEARCH_ORDER("model_search_order", "learned", SettingValues.oneOf("learned", "plain")),
   MODEL_SUB_BATCH("model_sub_batch", "16", SettingValues.integer(1, 65_536)),
 
+  /** Whether each statement ends with a notice of where its time went. */
+  REPORT_TIME("report_time", "off", SettingValues::onOff),
+
   /**
    * This and the next two bound one statement's bill. They are off, since no figure fits all
    * statements. Set them for new queries and unattended jobs. What they save was not measured, and

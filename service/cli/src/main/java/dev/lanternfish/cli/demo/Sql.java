@@ -6,10 +6,19 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** A JDBC connection without the ceremony. */
-public record Sql(Connection connection) implements AutoCloseable {
+/**
+ * A JDBC connection without the ceremony.
+ *
+ * @param notices takes those of each {@link #run} or {@link #rows} that succeeds
+ */
+public record Sql(Connection connection, Consumer<String> notices) implements AutoCloseable {
+  public Sql(Connection connection) {
+    this(connection, _ -> {});
+  }
+
   public static String literal(Object text) {
     return "'" + text.toString().replace("'", "''") + "'";
   }
@@ -17,6 +26,7 @@ public record Sql(Connection connection) implements AutoCloseable {
   public void run(String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
       statement.execute(sql);
+      passNotices(statement);
     }
   }
 
@@ -33,7 +43,14 @@ public record Sql(Connection connection) implements AutoCloseable {
         }
         rows.add(row);
       }
+      passNotices(statement);
       return rows;
+    }
+  }
+
+  private void passNotices(Statement statement) throws SQLException {
+    for (var each = statement.getWarnings(); each != null; each = each.getNextWarning()) {
+      notices.accept(String.valueOf(each.getMessage()));
     }
   }
 

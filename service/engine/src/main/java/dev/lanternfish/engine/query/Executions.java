@@ -19,6 +19,8 @@ import dev.lanternfish.planner.keys.EarlierKeys;
 import dev.lanternfish.scheduler.CoordinatorRows;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.Submitter;
+import dev.lanternfish.scheduler.TimeAccount;
+import dev.lanternfish.scheduler.TimeAccount.Step;
 import dev.lanternfish.tables.backup.Totals;
 import io.trino.spi.Page;
 import java.util.Collections;
@@ -26,6 +28,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -53,6 +56,11 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
     @Override
     public boolean isFresh() {
       return main.isFresh();
+    }
+
+    @Override
+    public Optional<TimeAccount> time() {
+      return main.time();
     }
 
     @Override
@@ -105,10 +113,12 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
                     new RequiredPrivilege.AnswersKept(
                         model.name(), model.origin().generation(), model.cacheGeneration())));
     boolean looksUp = purpose.kind() == Purpose.Kind.LOOK_UP;
-    scope.services().admission().enter(scope.tracked(), scope.workload());
-    if (asks && !looksUp) {
-      scope.services().admission().expectCalls(scope.tracked(), plan.estimatedCalls());
-      scope.services().limits().admit(scope.tracked());
+    try (var _ = scope.caller().spend(Step.QUEUE)) {
+      scope.services().admission().enter(scope.tracked(), scope.workload());
+      if (asks && !looksUp) {
+        scope.services().admission().expectCalls(scope.tracked(), plan.estimatedCalls());
+        scope.services().limits().admit(scope.tracked());
+      }
     }
     Deferral deferral =
         asks && !purpose.isAside()
@@ -149,7 +159,9 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
           page = reading(execution::nextPage);
         } finally {
           // An error, too, can quote a row.
-          scope.tracked().awaitStartRecord();
+          try (var _ = scope.caller().spend(Step.AUDIT)) {
+            scope.tracked().awaitStartRecord();
+          }
         }
         if (!toldOfOrder && execution.searchOrder().wasLearned()) {
           toldOfOrder = true;

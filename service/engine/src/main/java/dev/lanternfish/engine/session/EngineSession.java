@@ -27,6 +27,8 @@ import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.pgwire.Session.Status;
 import dev.lanternfish.pgwire.SessionMemory;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.scheduler.TimeAccount;
+import dev.lanternfish.scheduler.TimeAccount.Step;
 import dev.lanternfish.sql.ParsedStatement;
 import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
@@ -67,6 +69,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   private final SessionMemory.Charge runningScript;
   private final Map<String, ScanSource> files = new HashMap<>();
   private final PipelinedRead pipelined = new PipelinedRead();
+  private Optional<TimeAccount> time = Optional.empty();
   private ResolvedNameLog meanings = new ResolvedNameLog();
 
   EngineSession(
@@ -272,8 +275,31 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     boolean isNew = !cancels.hasRequest();
     cancels.requestBegun();
     if (isNew) {
+      restartTime();
+      awaitTurn();
+    }
+  }
+
+  private void awaitTurn() {
+    try (var _ = spend(Step.TURN)) {
       turns.awaitTurn();
     }
+  }
+
+  private void restartTime() {
+    boolean wanted = settings().get(Setting.REPORT_TIME).equals("on");
+    time = wanted ? Optional.of(new TimeAccount()) : Optional.empty();
+  }
+
+  /** For a statement that has ended. The next one's time begins here. */
+  void reportTime(boolean maySee) {
+    time.filter(_ -> maySee).ifPresent(account -> notice(Notice.of(account.toString())));
+    restartTime();
+  }
+
+  @Override
+  public Optional<TimeAccount> time() {
+    return time;
   }
 
   @Override
@@ -434,10 +460,13 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     if (pipelined.take()) {
       return services.catalog().cached();
     }
-    CatalogSnapshot newest = unlessCancelled(services.lostCommits()::settledSnapshot);
+    CatalogSnapshot newest;
+    try (var _ = spend(Step.CATALOG)) {
+      newest = unlessCancelled(services.lostCommits()::settledSnapshot);
+    }
     pipelined.noteRead();
     // All the statements that shared this read wake together.
-    turns.awaitTurn();
+    awaitTurn();
     return newest;
   }
 

@@ -23,6 +23,7 @@ import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.pgwire.Session;
 import dev.lanternfish.pgwire.StaleStatementException;
 import dev.lanternfish.pgwire.WireTypes;
+import dev.lanternfish.scheduler.TimeAccount.Step;
 import dev.lanternfish.sql.ParsedStatement;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.DataStatement;
@@ -99,6 +100,8 @@ final class PortalRunner {
       tag = persist(tracked, () -> attempt(portal, names, resumed, maxRows, isLast));
       if (tag.isPresent()) {
         end(portal);
+        // The steps of a view's work would say something of rows that the user may not read.
+        session.reportTime(!tracked.hidesRows());
       }
     } catch (RuntimeException | Error e) {
       fail(portal, e);
@@ -304,7 +307,9 @@ final class PortalRunner {
         && tracker.end(tracked, cancels.abandoned())
         && cancels.abandoned() == null) {
       tracked.progress().remarks().forEach(session::notice);
-      awaitRecord(tracked);
+      try (var _ = session.spend(Step.AUDIT)) {
+        awaitRecord(tracked);
+      }
     }
   }
 

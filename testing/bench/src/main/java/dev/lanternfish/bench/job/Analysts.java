@@ -13,6 +13,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -38,8 +39,15 @@ final class Analysts {
    * @param seconds retries included
    * @param accuracy see {@link AnalystQuestion#ask}
    * @param failures the SQLSTATE of each attempt that failed
+   * @param steps the seconds that its coordinator has accounted for, see {@link TimeNotice}
    */
-  record Query(Instant start, double seconds, Kind kind, double accuracy, List<String> failures) {
+  record Query(
+      Instant start,
+      double seconds,
+      Kind kind,
+      double accuracy,
+      List<String> failures,
+      Map<String, Double> steps) {
     boolean overlaps(Instant from, Instant to) {
       return start.isBefore(to) && start.plusMillis((long) (seconds * 1e3)).isAfter(from);
     }
@@ -66,6 +74,13 @@ final class Analysts {
     /** The calls that they need, on average. */
     long neededCalls() {
       return queries.stream().mapToLong(query -> query.kind.neededCalls).sum();
+    }
+
+    /** Where the queries spent their time that lie between these percentiles. */
+    String steps(double from, double to) {
+      double least = percentile(from);
+      double most = percentile(to);
+      return TimeNotice.mean(of(query -> query.seconds >= least && query.seconds <= most).queries);
     }
 
     String times() {
@@ -135,7 +150,8 @@ final class Analysts {
     List<RetryingSession> sessions = new ArrayList<>();
     for (int i = 0; i < count; i++) {
       String user = "analyst" + i;
-      sessions.add(new RetryingSession(() -> rig.connect(user, PASSWORD), retried));
+      sessions.add(
+          new RetryingSession(() -> TimeNotice.askFor(rig.connect(user, PASSWORD)), retried));
       sessions.getLast().call(Sql::connection);
     }
     sessions.forEach(session -> users.add(threads.submit(() -> work(session))));
@@ -167,17 +183,20 @@ final class Analysts {
         Kind kind = randomKind();
         var question = AnalystQuestion.random(rig.job, kind);
         List<String> failures = new ArrayList<>();
+        Map<String, Double> steps = new HashMap<>();
         double accuracy =
             session.call(
                 sql -> {
                   try {
-                    return question.ask(sql);
+                    return question.ask(
+                        new Sql(sql.connection(), notice -> TimeNotice.add(notice, steps)));
                   } catch (SQLException e) {
                     failures.add(String.valueOf(e.getSQLState()));
                     throw e;
                   }
                 });
-        queries.add(new Query(begun, (System.nanoTime() - start) / 1e9, kind, accuracy, failures));
+        queries.add(
+            new Query(begun, (System.nanoTime() - start) / 1e9, kind, accuracy, failures, steps));
       }
     }
     return true;

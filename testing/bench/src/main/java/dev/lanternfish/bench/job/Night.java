@@ -137,15 +137,17 @@ final class Night {
     report.addGateways(atEnd);
     Analysts.Waits waits = analysts.waitsAfter(earlierQueries);
     report.addAnalysts(waits, atSubmit, atEnd);
+    List<NightFaults.Inflicted> inflicted = new ArrayList<>(faults.inflicted());
+    if (settings.faultLog instanceof Path log) {
+      check("the log of faults", () -> inflicted.addAll(NightFaults.read(log)));
+    }
+    System.out.print(NightReport.stepsOf(waits, inflicted));
     if (settings.scans > 0) {
       report.addScans(settings.scans, scansEnded, scanRate, scanRateAlone);
     }
     check("the feed", () -> report.addFeed(feeder, elapsed));
     report.addStore(ofNodes, elapsed);
-    report.addFaults(faults.inflicted(), timeline, waits);
-    if (settings.faultLog instanceof Path log) {
-      check("the log of faults", () -> report.addFaults(NightFaults.read(log), timeline, waits));
-    }
+    report.addFaults(inflicted, timeline, waits);
     check("the limits", atEnd::checkLimits);
     if (report.passed()) {
       check("removing the fed rows", this::removeFedRows);

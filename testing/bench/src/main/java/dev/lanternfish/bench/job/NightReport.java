@@ -119,6 +119,26 @@ final class NightReport {
     }
   }
 
+  /** Where the analysts' time went, as means in seconds. It is too long for the report itself. */
+  static String stepsOf(Analysts.Waits waits, List<NightFaults.Inflicted> faults) {
+    StringBuilder text = new StringBuilder();
+    Analysts.Waits calm =
+        waits.of(
+            query -> faults.stream().noneMatch(each -> query.overlaps(each.from(), each.to())));
+    for (Kind kind : Kind.values()) {
+      Analysts.Waits own = calm.of(query -> query.kind() == kind);
+      text.append("%s between faults, %s%n".formatted(kind, own.times()))
+          .append("  the middle fifth: %s%n".formatted(own.steps(40, 60)))
+          .append("  p90 to p99: %s%n".formatted(own.steps(90, 99)))
+          .append("  the slowest 1%%: %s%n".formatted(own.steps(99, 100)));
+    }
+    for (NightFaults.Inflicted fault : faults) {
+      Analysts.Waits met = waits.of(query -> query.overlaps(fault.from(), fault.to()));
+      text.append("%s, the slowest 5%%: %s%n".formatted(fault.event(), met.steps(95, 100)));
+    }
+    return text.toString();
+  }
+
   /** The rates are rows a second. */
   void addScans(int open, int ended, double rate, double rateAlone) {
     add(

@@ -84,7 +84,8 @@ final class Repeaters implements AutoCloseable {
         Duration.between(start, Instant.now()).toNanos() / 1e9,
         AnalystQuestion.Kind.SMALL,
         1,
-        List.of());
+        List.of(),
+        Map.of());
   }
 
   int answers() {
