@@ -154,6 +154,10 @@ Half of the workers, and 90%, wrote their last file at second 589, and the last 
 **What stands in the way now.** Of the 85 s above the limit, about 25 were in the last 70 s, which used 29% to 87% of the quota. That end is the same in both nights, and has not been traced.
 The faults cost 18 s, and the first 30 s cost 8. The rest is a steady state of 89% to 97%, in which the owners' threads for calls waited for a core 1.3 times as long as they ran.
 
+## The fourth cluster's questions
+6. What gives way at the target's own size: 10 billion rows in tens of thousands of files, and 1.2 billion stored answers that new owners have never read?
+7. Is every row right, and what does each cost, through a power cut of workers, one of a store's machine, a slow disk, and a cut that separates a third of the workers and a coordinator for 30 s?
+
 ## The same changes on one machine
 `bench night --seed 31` with its defaults, on 32 cores, three times each and in turn. All six runs passed. The host was busy during the first run of 37a230fa.
 

@@ -51,6 +51,12 @@ final class TicketsCommand implements Runnable {
       description = "Give tickets before the last month only a few words.")
   boolean shortHistory;
 
+  @Option(
+      names = "--files",
+      description =
+          "How many files. By default each has 4 million rows, and there are at least eight.")
+  @Nullable Integer fileCount;
+
   @Option(names = "--parts", description = "How many machines share the writing.")
   int parts = 1;
 
@@ -66,10 +72,13 @@ final class TicketsCommand implements Runnable {
   @Override
   public void run() {
     checkArgument(part >= 0 && part < parts, "--part must be from 0 to one less than --parts");
+    checkArgument(
+        fileCount == null || (fileCount >= 1 && fileCount <= rows),
+        "--files must be from 1 to --rows");
+    var tickets =
+        new Tickets(rows, seed, lastMonth, months, repeats, placement, shortHistory, textBytes);
     TicketFiles files =
-        TicketFiles.of(
-            new Tickets(
-                rows, seed, lastMonth, months, repeats, placement, shortHistory, textBytes));
+        fileCount == null ? TicketFiles.of(tickets) : new TicketFiles(tickets, fileCount);
     try (ObjectStore store = ObjectStores.open(out, new S3Settings(s3Endpoint, System.getenv()))) {
       files.write(store, part, parts);
     }

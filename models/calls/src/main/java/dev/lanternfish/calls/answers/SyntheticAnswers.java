@@ -11,6 +11,7 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Fills a namespace for benchmarks, with answers of one byte under keys that no text has. */
@@ -49,12 +50,17 @@ public final class SyntheticAnswers {
    * at a time. The answers that were there stay in their own files.
    */
   public void addRuns(long count) {
+    addRuns(count, 0, 1);
+  }
+
+  /** Writes one part of those runs, so that several machines can share the work. */
+  public void addRuns(long count, int part, int parts) {
     Stored stored = answerAt(System.currentTimeMillis());
     int answerBytes = Entry.of(new CallKey(0, 0, 0, 0), stored).bytes().length;
     List<AnswerFile> runs = plannedRuns(count, answerBytes, stored);
     runs.sort(AnswerFile.SMALLEST_FIRST.reversed());
     Concurrently.forEach(
-        runs,
+        IntStream.range(0, runs.size()).filter(i -> i % parts == part).mapToObj(runs::get).toList(),
         2 * Runtime.getRuntime().availableProcessors(),
         run -> write(run, Math.ceilDiv(run.size(), answerBytes), stored));
     var _ = manifest.sweep();

@@ -69,13 +69,17 @@ public record OvernightJob(Tickets tickets, String source, Extent extent, Varian
 
   /** Creates the table tickets from what {@link #writeFiles} returned. */
   public static void load(Sql sql, String files) throws SQLException {
+    createTable(sql);
+    sql.run("INSERT INTO tickets SELECT * FROM " + files);
+  }
+
+  public static void createTable(Sql sql) throws SQLException {
     String columns =
         Ticket.COLUMNS.stream()
             .map(column -> column.name() + " " + column.type())
             .collect(Collectors.joining(", "));
     sql.run(
         "CREATE TABLE tickets (%s) WITH (partitioning = 'month(created_at)')".formatted(columns));
-    sql.run("INSERT INTO tickets SELECT * FROM " + files);
   }
 
   /** Creates a table of 1,000 rows, of which each ticket matches one. */

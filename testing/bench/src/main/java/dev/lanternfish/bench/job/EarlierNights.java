@@ -36,10 +36,7 @@ final class EarlierNights {
       return;
     }
     try (ObjectStore store = rig.openStore()) {
-      for (Instant limit = Instant.now().plus(UPLOAD_LIMIT); store.list("answers/").isEmpty(); ) {
-        checkState(Instant.now().isBefore(limit), "the cluster wrote no answer to that store");
-        Thread.sleep(200);
-      }
+      awaitFirstAnswer(store);
       if (rig.isLocal()) {
         rig.cluster().down();
       }
@@ -47,6 +44,22 @@ final class EarlierNights {
     }
     if (rig.isLocal()) {
       rig.cluster().up();
+    }
+  }
+
+  /** Writes one machine's share, once {@link #storeUnrelatedAnswers} has run with a count of 0. */
+  static void storePart(RigOptions options, long count, int part, int parts)
+      throws InterruptedException {
+    try (ObjectStore store = options.openStore()) {
+      awaitFirstAnswer(store);
+      new SyntheticAnswers(store).addRuns(count, part, parts);
+    }
+  }
+
+  private static void awaitFirstAnswer(ObjectStore store) throws InterruptedException {
+    for (Instant limit = Instant.now().plus(UPLOAD_LIMIT); store.list("answers/").isEmpty(); ) {
+      checkState(Instant.now().isBefore(limit), "the cluster wrote no answer to that store");
+      Thread.sleep(200);
     }
   }
 

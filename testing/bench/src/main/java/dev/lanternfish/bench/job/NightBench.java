@@ -50,6 +50,15 @@ public final class NightBench implements Callable<Integer> {
   int storedMillions = 20;
 
   @Option(
+      names = "--parts",
+      description =
+          "With --connect, how many machines share the writing of those answers. Each is run with --part after PREPARE.")
+  int parts = 1;
+
+  @Option(names = "--part", description = "Only write this part of them, from 0.")
+  @Nullable Integer part;
+
+  @Option(
       names = "--faults",
       split = ",",
       arity = "0..1",
@@ -91,6 +100,12 @@ public final class NightBench implements Callable<Integer> {
 
   @Override
   public Integer call() throws Exception {
+    if (part != null) {
+      checkArgument(part >= 0 && part < parts, "--part must be from 0 to one less than --parts");
+      EarlierNights.storePart(options, storedMillions * 1_000_000L, part, parts);
+      return 0;
+    }
+    checkArgument(parts == 1 || options.connect != null, "--parts needs --connect");
     checkArgument(deadlineRows <= options.rows, "--deadline-rows must be at most --rows");
     checkArgument(
         !faults.contains(Fault.ROLLING_RESTART)
@@ -119,13 +134,14 @@ public final class NightBench implements Callable<Integer> {
   }
 
   private void prepare(Rig rig) throws IOException, InterruptedException, SQLException {
+    int millions = parts == 1 ? storedMillions : 0;
+    announce("Storing %d million earlier answers".formatted(millions));
+    EarlierNights.storeUnrelatedAnswers(rig, millions * 1_000_000L);
     announce("Creating %,d analysts".formatted(analysts));
     Analysts.createUsers(rig, analysts);
     try (Sql sql = rig.connect()) {
       Analysts.divideIntoGroups(sql, analysts, GROUP_WEIGHTS);
     }
-    announce("Storing %d million earlier answers".formatted(storedMillions));
-    EarlierNights.storeUnrelatedAnswers(rig, storedMillions * 1_000_000L);
     announce("Prepared");
   }
 

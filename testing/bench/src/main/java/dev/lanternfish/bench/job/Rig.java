@@ -110,7 +110,7 @@ final class Rig implements AutoCloseable {
     checkState(launcher.start().waitFor() == 0, "%s started no cluster", options.nodesOf);
   }
 
-  private OvernightJob prepare() throws SQLException {
+  private OvernightJob prepare() throws SQLException, InterruptedException {
     Tickets tickets = options.tickets();
     System.out.printf("Loading %,d tickets, seed %d%n", tickets.rows(), tickets.seed());
     String files =
@@ -143,7 +143,12 @@ final class Rig implements AutoCloseable {
         return new OvernightJob(
             tickets, files, OvernightJob.Extent.OPEN_OF_LAST_MONTH, options.variant());
       }
-      OvernightJob.load(sql, files);
+      if (options.files != null && options.filesByTens > 0) {
+        OvernightJob.createTable(sql);
+        ManyLoads.run(this, options.files, options.filesByTens);
+      } else {
+        OvernightJob.load(sql, files);
+      }
       return new OvernightJob(tickets, "tickets", options.extent, options.variant());
     }
   }
@@ -173,9 +178,7 @@ final class Rig implements AutoCloseable {
       return ObjectStores.open(
           store.location(), new S3Settings(store.s3Endpoint(), StoreNodes.ENVIRONMENT));
     }
-    return ObjectStores.open(
-        Objects.requireNonNull(options.store, "--store is not given"),
-        new S3Settings(options.s3Endpoint, System.getenv()));
+    return options.openStore();
   }
 
   /** The local node that these clauses put first in {@code system.nodes}. */

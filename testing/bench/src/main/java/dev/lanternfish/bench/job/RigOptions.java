@@ -7,11 +7,15 @@ import dev.lanternfish.cli.demo.OvernightJob.Variant;
 import dev.lanternfish.cli.tickets.Tickets;
 import dev.lanternfish.fakemodel.FakeModelClient;
 import dev.lanternfish.server.NodeMemory;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.ObjectStores;
+import dev.lanternfish.store.S3Settings;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -132,6 +136,13 @@ public final class RigOptions {
   @Nullable String files;
 
   @Option(
+      names = "--load-by-tens",
+      paramLabel = "<count>",
+      description =
+          "The number of those files. Each ten get their own INSERT, which leaves the table in many more files.")
+  int filesByTens;
+
+  @Option(
       names = "--prepared",
       description = "The running cluster already has the table and the model.")
   boolean prepared;
@@ -150,6 +161,13 @@ public final class RigOptions {
   Tickets tickets() {
     return new Tickets(
         rows, seed, Tickets.previousMonth(), months, repeats, placement, shortHistory, textBytes);
+  }
+
+  /** Opens the store of a cluster that was already running. */
+  ObjectStore openStore() {
+    return ObjectStores.open(
+        Objects.requireNonNull(store, "--store is not given"),
+        new S3Settings(s3Endpoint, System.getenv()));
   }
 
   void configure(FakeModelClient gateway) {
