@@ -17,7 +17,7 @@ Each [bug](bugs/README.md) has a file too.
 
 The overnight job first ran from start to finish, with every row checked, at commit **9b2b69e**. `./lanternfish bench job`
 exists there. In alternating runs it took 73.9 to 74.1 s and 332 to 358 s of CPU, against 73.7 to 74.0 s and 175 to 187 s at 2ef1a84. Each
-version is now [measured against the last release](../docs/internals/benchmarks.md#against-earlier-commits).
+version is now [measured against the last release](earlier-benchmarks.md).
 
 ## Taken since
 

@@ -46,7 +46,7 @@ Dropping a running job's later answers would have made it pay for its own repeat
 ## Result
 
 500,000 vectors of 1,536 numbers (3 GB), 8 workers with 128 MB each, a directory store, one run on an overloaded machine. A later run of 5 million,
-which [the benchmarks](../docs/internals/benchmarks.md#other-shapes) give, bought nothing again either.
+which [the benchmarks](earlier-benchmarks.md#other-shapes) give, bought nothing again either.
 
 | run | seconds | bought |
 |---|---|---|

@@ -42,7 +42,7 @@ So MinIO is what we test against. The start-up race would catch Garage and would
 - A commit is a function of the newest catalog, not a list of expected versions. With versions, all but one of a batch
   of appends to the same table would fail and go round again. As a function, each is rebased on the one before it. The
   price is that rebasing writes Iceberg metadata while the batch waits, so concurrent small inserts gain little over
-  serial ones (see [the figures](../docs/internals/storage-benchmarks.md#the-storage-layer)).
+  serial ones (see [the figures](earlier-benchmarks.md#the-storage-layer)).
 - After 08007 the lost entry could still land behind a reader's back. The coordinator's next read therefore takes that
   number with an empty entry first.
 - Entries are never deleted: a paused writer could win a deleted number. They also hold the old values, so any earlier

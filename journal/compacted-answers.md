@@ -46,7 +46,7 @@ and `system.erasures` shows it. `CLEAR MODEL CACHE` still waits, so the recipe f
 
 ## Result
 
-[The benchmark](../docs/internals/benchmarks.md#other-shapes) no longer slows between 10 and 40 million answers. It misses the goal of 3 s for 3,000 stored texts after a wipe,
+[The benchmark](earlier-benchmarks.md#other-shapes) no longer slows between 10 and 40 million answers. It misses the goal of 3 s for 3,000 stored texts after a wipe,
 which take about one request each. That was not profiled.
 
 By arithmetic, 1.2 billion answers of 200 bytes give each of 30 owners the 40 million that were measured: 10 GB in under 20 files, 160 MB of index on its disk, and 6 MB of heap.

@@ -4,7 +4,7 @@
 
 The simulation said that growing from 20 workers to 80 lost 0.5 s of the quota. Real processes lost 27 s. The simulation has permits and no JVM, and a new
 owner's cost is almost all JVM: it compiles the call path, and reads the store through a client that is cold too, for about 20 CPU-seconds in all.
-Every run here is the job at 15,000 requests a second beside 300 analysts, once. [Benchmarks](../docs/internals/benchmarks.md#large-clusters) has the last ones.
+Every run here is the job at 15,000 requests a second beside 300 analysts, once. [Benchmarks](earlier-benchmarks.md#large-clusters) has the last ones.
 
 ## What was found, in order
 

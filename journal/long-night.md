@@ -3,7 +3,7 @@
 ## The problem
 
 [Durable pieces](durable-pieces.md) had been measured only on one machine, at up to 5 million rows. The same job was then run on 15 virtual machines
-over four MinIO nodes, with 52 million rows. [Benchmarks](../docs/internals/benchmarks.md#faults-on-separate-machines) has the final figures. The first run was given up at a quarter of its rows:
+over four MinIO nodes, with 52 million rows. [Benchmarks](earlier-benchmarks.md#faults-on-fifteen-machines) has the final figures. The first run was given up at a quarter of its rows:
 
 | Fault | At 7 to 11 million rows | At 12 to 14 million |
 |---|---|---|

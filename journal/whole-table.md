@@ -1,7 +1,7 @@
 # Classifying the whole table
 
 The goal was 2 billion rows in an hour on 80 workers, with the analysts' p99 at 3 s. There was time for 500 million rows, and it missed both: 1.53 billion an hour, and 7.6 s.
-[Benchmarks](../docs/internals/benchmarks.md#the-whole-table) has the run. A rehearsal on one machine had given 49 rows a request, which at the quota left by the analysts is 2.4 billion an hour. I had expected the workers' CPU
+[Benchmarks](earlier-benchmarks.md#the-whole-table) has the run. A rehearsal on one machine had given 49 rows a request, which at the quota left by the analysts is 2.4 billion an hour. I had expected the workers' CPU
 to be the next limit. They were about half idle. The trouble was the sample.
 
 ## The sample reads every text
