@@ -1,7 +1,26 @@
 # Journal
 
 One file for each key decision: the problem, the options with their numbers, what failed, and why we chose.
-Each [bug](bugs/README.md) has a file too.
+Each [bug](bugs/README.md) has a file too. An entry tells of its own time: [the internals](../docs/README.md) describe today's design.
+
+## Superseded designs
+
+These entries keep their measurements and lessons, but the code no longer works as they say.
+
+| Entry | What is gone | Replaced by |
+|---|---|---|
+| [Commit primitive](commit-primitive.md) | A log that is never pruned; coordinators that race for each entry | [The store's identity](store-identity.md); [commits through the leader](commits-through-the-leader.md) |
+| [The store's identity](store-identity.md) | A single head | [Two heads](two-heads.md) |
+| [Answer store](answer-store.md), [reading answers through](answers-read-through.md) | Answers, and then their whole index, in RocksDB | [Compacted answers](compacted-answers.md) |
+| [Compacted answers](compacted-answers.md), [their requests](requests-for-answers.md) | Finding files by listings; an upload for each owner | [Answers without listings](answers-without-listings.md) |
+| [Call operator](call-operator.md) | A window of open calls | [Idle permits pull rows](idle-permits-pull-rows.md) |
+| [Recovery](recovery.md) | Jobs' pieces in the coordinator's memory | [Durable pieces](durable-pieces.md) |
+| [Fair shares](fair-shares.md) | Large queries at nice 10 | [Spare cores](spare-cores.md) |
+| [The data cache](data-cache.md) | Each worker fetching for itself | [One home for each byte](one-home-for-each-byte.md) |
+| [The second night](second-night.md) | Refreshing every view by its pieces | [A refresh by rows](refresh-by-rows.md) |
+| [Row identity](row-identity.md) | Its keys for random answers | [One key for random answers](one-key-for-random-answers.md) |
+| [Files that count as loaded](files-that-count-as-loaded.md), [later loads](later-loads.md), [loading once](loading-once.md) | Inferring which files wait, and each pattern's columns | [Which files a load takes](which-files-load.md); [columns by name](columns-by-name.md) |
+| [Hidden rows](hidden-rows.md), [what users learn of each other](what-users-learn-of-each-other.md) | The analysis of missing answers; sharing answers by default | [Behind a barrier](behind-a-barrier.md); [whose answers](whose-answers.md) |
 
 ## Taken before the first line of code
 
@@ -32,9 +51,9 @@ version is now [measured against the last release](earlier-benchmarks.md).
 | Stored data | [feeding a table](feeding-a-table.md), [row identity](row-identity.md), [one key for random answers](one-key-for-random-answers.md), [automatic merges](automatic-merges.md), [collecting a fed table](collecting-a-fed-table.md), [an idle cluster](an-idle-cluster.md), [commits before reads](commits-before-reads.md), [commits through the leader](commits-through-the-leader.md), [sharing the store](sharing-the-store.md), [commit checks](commit-checks.md), [the store's identity](store-identity.md), [checksums](checksums.md), [garbage collection](garbage-collection.md), [backups](backups.md), [scattered partitions](scattered-partitions.md), [the data cache](data-cache.md), [one home for each byte](one-home-for-each-byte.md), [marked rows](marked-rows.md), [scans and joins](scans-and-joins.md) |
 | Access | [what a job sees](what-a-job-sees.md), [the audit trail](audit-trail.md), [what users learn of each other](what-users-learn-of-each-other.md), [the authoriser and the audit](access.md), [view barriers](view-barriers.md), [calls and errors behind a barrier](behind-a-barrier.md), [whose answers](whose-answers.md) |
 | SQL | [where draws belong](where-draws-belong.md), [page indexes](page-indexes.md), [scan kernels](scan-kernels.md), [functions and RETURNING](functions-and-returning.md), [computing once](compute-once.md), [evaluator](evaluator.md), [numerics](numeric-layout.md), [join order](join-ordering.md), [spilling](spilling.md), [sessions](sessions-and-transactions.md), [similarity joins](similarity-join.md), [the vector index](vector-index.md), [patterns and JSON](patterns-and-json.md), [exact float sums](exact-float-sums.md), [guards and joins with no key](quadratic-shapes.md), [everyday speed](everyday-speed.md) |
-| Structure | [layers and names](layers-and-names.md), [the planner's phases](planner-phases.md) |
+| Structure | [layers and names](layers-and-names.md), [the planner's phases](planner-phases.md), [why RocksDB stays](why-rocksdb-stays.md) |
 | Operating | [measuring progress](measuring-progress.md), [changing a secret](rotation.md), [signals](signals.md) |
-| Checking | [judging from outside](judging-from-outside.md), [simulation](control-plane-simulation.md), [fault check](fault-check.md), [a working night](working-night.md), [on many machines](night-on-many-machines.md), [where the time goes](where-the-time-goes.md), [counting the store's requests](counting-requests.md), [planted bugs](planted-bugs.md), [a CI run that hung](hung-ci.md), [halving CI](ci-time.md), [the closing checks](closing-checks.md), [the finders' scripts](bug-scripts.md), [those scripts on 0.4.0](bug-scripts-on-0.4.0.md), [its promise check](promise-check-on-0.4.0.md), [its upgrade drill](upgrade-drill.md), [the promise check on 0.5.0](promise-check-on-0.5.0.md), [its scripts](bug-scripts-on-0.5.0.md), [earlier benchmarks](earlier-benchmarks.md), [earlier releases](earlier-releases.md) |
+| Checking | [judging from outside](judging-from-outside.md), [simulation](control-plane-simulation.md), [fault check](fault-check.md), [a working night](working-night.md), [on many machines](night-on-many-machines.md), [where the time goes](where-the-time-goes.md), [counting the store's requests](counting-requests.md), [planted bugs](planted-bugs.md), [leads on jobs](leads-on-jobs.md), [a CI run that hung](hung-ci.md), [halving CI](ci-time.md), [the closing checks](closing-checks.md), [the finders' scripts](bug-scripts.md), [those scripts on 0.4.0](bug-scripts-on-0.4.0.md), [its promise check](promise-check-on-0.4.0.md), [its upgrade drill](upgrade-drill.md), [the promise check on 0.5.0](promise-check-on-0.5.0.md), [its scripts](bug-scripts-on-0.5.0.md), [earlier benchmarks](earlier-benchmarks.md), [earlier releases](earlier-releases.md) |
 | Correctness in 0.5.0 | [two heads](two-heads.md), [candidates first](candidates-first.md), [files that count as loaded](files-that-count-as-loaded.md), [hidden rows](hidden-rows.md), [large steps](large-steps.md), [noise or a limit](noise-or-limit.md), [streamed lists](streamed-lists.md), [backups by proof](backups-by-proof.md), [later loads](later-loads.md), [commit turns](commit-turns.md), [closing a batch](closing-a-batch.md), [answers' expiry](answer-expiry.md), [second opinions](second-opinions.md), [outside tables](outside-identity.md), [kept identities](kept-identities.md), [jobs that stand still](standstills.md), [shapes under a LIMIT](limit-shapes.md), [the closing checks](closing-checks-of-0.5.0.md) |
 | Paying less | [changing a view](changing-a-view.md), [shorter texts](shorter-texts.md) |
 | Correctness in 0.6.0 | [columns by name](columns-by-name.md), [declared thoughts](declared-thoughts.md), [a proof of sight](proof-of-sight.md) |

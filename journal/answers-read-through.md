@@ -1,5 +1,7 @@
 # Answers: a spool, a complete index, and reading through
 
+[Compacted answers](compacted-answers.md) replaced the complete index, and RocksDB with it.
+
 ## The problem
 
 The first [answer store](answer-store.md) kept whole answers in RocksDB, and treated the store as a backup to load from. With labels

@@ -50,6 +50,8 @@ So MinIO is what we test against. The start-up race would catch Garage and would
 
 ## Whether to prune the log
 
+Superseded: [a head](store-identity.md#the-head) has since made it safe to prune the log.
+
 One process made a million commits to a catalog of 50 keys, in a directory in memory, so that the disk hid nothing.
 
 | commits so far | a commit | opening the catalog (median of 9) | finding the version at a time |

@@ -1,6 +1,6 @@
 # Compacted answers
 
-This replaces the [complete local index](answers-read-through.md) for all but the latest answers.
+This replaces the [complete local index](answers-read-through.md) for all but the latest answers. [A manifest](answers-without-listings.md) has since replaced its listings and its choice of who compacts.
 
 ## The problem
 
@@ -20,7 +20,7 @@ Only the chosen ones were built. The others were settled by reasoning.
 | Migration | A step that rewrites the store before the cluster starts | Old files are segments, which owners compact like any others |
 | Recent answers | RocksDB | A flat hash table that is rebuilt at each start, since compaction keeps it small |
 
-RocksDB remains only to read a worker's old directory once, since the first release did not copy every answer to the store.
+[RocksDB remains](why-rocksdb-stays.md) only to read a worker's old directory once, since the first release did not copy every answer to the store.
 
 ## What went wrong
 

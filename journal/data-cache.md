@@ -1,5 +1,7 @@
 # Scanning a narrow column of a large table
 
+Workers now also [serve their caches to each other](one-home-for-each-byte.md).
+
 Counting the open tickets among 2 billion took 16 to 20 s on 80 workers. The four MinIO nodes were 75% busy and the workers 6%.
 The bytes are few: `status` is 12 kB in a row group of 5 MB. The cost was one request for each row group, and one for each footer.
 

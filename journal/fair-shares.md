@@ -57,6 +57,8 @@ That figure itself was not reproduced. Beside one user a job now gets half, but 
 
 ## Background threads
 
+[Spare cores](spare-cores.md) replaced nice 10.
+
 Beside 300 scans, a job got 81% of the quota on an idle machine. `/proc/PID/task/*/schedstat` showed why: on a scaled-down run, the threads that send calls waited for a core seven times as long as they ran,
 4.2 ms at each wake, against 0.8 ms without scans. The fair queue orders only drivers, and most of a call's work is on other threads.
 

@@ -17,6 +17,8 @@ Two loads that add different columns to one feed now conflict, since `SELECT *` 
 
 ## Which files count as loaded
 
+[Which files a load takes](which-files-load.md) supersedes this section.
+
 | option | fault |
 |---|---|
 | refuse conditions on paths | `WHERE day < current_date` is the usual way to load finished days |

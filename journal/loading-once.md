@@ -30,6 +30,8 @@ rewritten with the same size and a forged time is missed.
 
 ## Columns without files
 
+[Columns by name](columns-by-name.md) supersedes this section, and the finding of an array without `records` in the next.
+
 Columns come from the files, and most ticks have none. We first meant to sample an old file, but users delete those. Skipping the statement is wrong for a `UNION` with another source.
 And small JSON files differ in their keys: `SELECT *` would have put `body` into `subject` on a day when no ticket had a subject.
 

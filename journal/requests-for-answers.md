@@ -1,5 +1,7 @@
 # What stored answers ask of the store
 
+[A manifest](answers-without-listings.md) has since replaced the listings, and each owner's own uploads.
+
 On [64 machines](night-on-many-machines.md), MinIO's cores were full, and thread dumps showed workers in uploads, manifests and checks for missing files. MinIO's cost goes by requests more than by bytes, so we counted them.
 
 ## A real cluster

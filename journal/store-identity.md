@@ -10,6 +10,8 @@ Three of those are one fault: a missing key was taken as a fact.
 
 ## The head
 
+It now has [two copies](two-heads.md).
+
 | option | why not |
 |---|---|
 | List the log to find its end | A listing has the same false gaps, and grows with a versioned bucket's delete markers |
