@@ -40,7 +40,7 @@ Embeddings keep their own check, which is in the store and fails the statement a
 ## Cut inputs
 
 A bound by bytes alone fails good rows, since one token can hold a line of dashes. So the bound is the lower of three quarters of the words and an eighth of the bytes. For English, a cut shows once about half is lost.
-A count under 500, or 120 for embeddings, is ignored: no context is so small, and some gateways report a constant.
+An embedding's count under 120 is ignored: no context is so small, and some gateways report a constant.
 
 A reply about many embeddings has one count, in which a long text's cut can hide. So a text over 960 bytes goes alone, until a lone text's count has shown that the context is large enough. Live, that costs requests mostly in a worker's first wave.
 
@@ -51,6 +51,13 @@ So the bound leaves the instruction out. The price is that a cut which only a lo
 A start that the texts themselves share is left out by such a server too ([Z5271](bugs/fixed/Z5271-shared-start-passes-for-a-cut.md)). One reply cannot tell that from a cut, but the context's size can, and any larger count shows it.
 So a chat reply with a low count is held, as one under an unknown name is, until another reply has counted enough or a probe as long has been answered. Asking about the row again behind a nonce needed no holding, but bought a whole first wave twice.
 The probe's every line has its nonce, since a server that cuts may keep the end of a text, and would find that cached. One name in front of servers with different contexts can now hide a cut at the smaller one.
+
+Two short cuts in that rule let a cache hide a cut ([Z5512](bugs/fixed/Z5512-cached-tokens-hide-a-cut.md)). Cached tokens were added to the input's, "to err upwards", which is the unsafe way. And a chat count under 500 was taken for a gateway that does not count,
+though a cache gives just such counts. Now every low count is held, and only a probe's own low count shows such a gateway. The generated test failed for about a third of its seeds before, and for none after.
+
+- **The probe is inside the budget.** Unlike a name's probes it is as long as a row, and there could be 16 for each worker. The price is that a budget with room only for the rows fails at such a gateway, unless `max_input_bytes` is set.
+- **The size is learned for each statement.** Remembering it would save probes, but a server that restarts with a smaller context would then go unnoticed.
+- **A batch cannot wait for a probe.** Its lines are judged by the largest count in the batch, and by what the job's first live calls showed of the same deployment, which each line records. A probe line in each batch would be exact, but every honest provider would bill it.
 
 ## Base64
 

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.batch;
 
+import java.util.HashMap;
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.request.Overlap;
@@ -52,6 +54,9 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
 
   private boolean usesOwnName;
 
+  /** The most input tokens counted under each name. That server's context holds at least so many. */
+  private final Map<String, Long> contexts = new HashMap<>();
+
   private @Nullable Prompt prompt;
   private @Nullable Delivery pending;
   private long pendingBytes;
@@ -79,6 +84,8 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
         if (model.kind() == Model.Kind.CHAT) {
           Signature signature = provider.signature(model.gateway().api(), reply.body());
           usesOwnName |= !signature.countsNothing() && signature.names(model);
+          long counted = provider.usage(model.gateway().api(), reply.body(), 0, 0).inputTokens();
+ contexts.merge(signature.name(), counted, Math::max);
         }
       }
     }
@@ -167,7 +174,8 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
     firstUnbilled = request + 1;
     if (copies[request] == 1
         && task.keepAnswers()
-        && outcome instanceof Outcome.Answered answered
+        && outcome instanceof Outcome.Answered reply
+        && reply.within(contextTokens(reply, line)) instanceof Outcome.Answered answered
         && answered.undercount() == null
         && !isByAnother(answered.signature(), line)) {
       // A line that ran out while reasoning has just raised the cap that a live call would get.
@@ -177,6 +185,10 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
           answered,
           hadRoom && Arrays.equals(again.post().body(), line.bodyFor(model.remoteName())));
     }
+  }
+
+  private long contextTokens(Outcome.Answered reply, BatchLine line) {
+    return Math.max(contexts.getOrDefault(reply.signature().name(), 0L), line.contextTokensOn(model.route()));
   }
 
   /** The owners judge the rest, since they may know the model's name from live calls. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.batch;
 
+import dev.lanternfish.core.model.Route;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.wire.CallKey;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * @param packCheck see {@link dev.lanternfish.calls.answers.Stored#packCheck}
  * @param names the undeclared names under which live probes were answered. Null before store format
  *     5, when a reply counted under any name.
+ * @param context what live replies showed of the server's context, if anything
  */
 record BatchLine(
     Question question,
@@ -35,13 +37,17 @@ record BatchLine(
     String remoteName,
     Slice body,
     int packCheck,
-    @Nullable List<String> names) {
+    @Nullable List<String> names,
+    @Nullable Context context) {
+  /** The model's live deployment at that gateway reads at least so many tokens. */
+  record Context(String gateway, long tokens) {}
+
   static BatchLine of(
       Prompt prompt,
       List<CallKey> keys,
       List<byte[]> texts,
       int packCheck,
-      @Nullable List<String> names) {
+      @Nullable List<String> names, @Nullable Context context) {
     int cap = fullCap(prompt, texts);
     Post post = prompt.encode(texts, cap, Tier.BATCH).post();
     return new BatchLine(
@@ -53,7 +59,14 @@ record BatchLine(
         prompt.model().remoteName(),
         Slices.wrappedBuffer(post.body()),
         keys.size() > 1 ? packCheck : 0,
-        names);
+        names, context);
+  }
+
+  /** How many tokens a batch on that route is known to read. */
+  long contextTokensOn(Route route) {
+    return context != null && context.gateway().equals(route.gatewayName()) && route.nameInBatches().equals(remoteName)
+        ? context.tokens()
+        : 0;
   }
 
   static int fullCap(Prompt prompt, List<byte[]> texts) {
@@ -78,7 +91,7 @@ record BatchLine(
                 kept.stream().map(keys::get).toList(),
                 kept.stream().map(texts::get).toList(),
                 packCheck,
-                names));
+                names, context));
   }
 
   TokenLoad load(Prompt prompt) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.batch;
 
+import dev.lanternfish.gateway.provider.Outcome;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -33,6 +34,7 @@ public final class Shortfall {
     final Prompt prompt;
     final int packCheck;
     final List<String> names;
+    final BatchLine.@Nullable Context context;
     final List<CallKey> keys = new ArrayList<>();
     final List<byte[]> texts = new ArrayList<>();
     long bytes;
@@ -41,6 +43,8 @@ public final class Shortfall {
       this.names = names;
       prompt = form.prompt();
       packCheck = form.packCheck();
+      context = form.contextTokens() > Outcome.Undercount.SMALLEST_CONTEXT
+ ? new BatchLine.Context(prompt.model().gateway().name(), form.contextTokens()) : null;
     }
   }
 
@@ -119,7 +123,7 @@ public final class Shortfall {
   private void endDraft(int site) {
     Draft draft = requireNonNull(drafts.remove(site));
     Prompt prompt = draft.prompt;
-    BatchLine line = BatchLine.of(prompt, draft.keys, draft.texts, draft.packCheck, draft.names);
+    BatchLine line = BatchLine.of(prompt, draft.keys, draft.texts, draft.packCheck, draft.names, draft.context);
     TokenLoad load = line.load(prompt);
     unwrittenBytes.addAndGet(line.body().length());
     writing.execute(

@@ -18,7 +18,6 @@ final class CutCheck {
   /** With so many bytes for each token wanted, a probe has more words than that. */
   private static final int PROBE_BYTES_PER_TOKEN = 8;
 
-  private static final int MOST_FREE_PROBES = 16;
   private static final long PAUSE_AFTER_FAILURE = SECONDS.toNanos(1);
 
   private record Held(Outcome.Answered reply, long leastTokens, long at) {}
@@ -35,7 +34,6 @@ final class CutCheck {
 
   private boolean isProbeOpen;
   private long nextProbeAt = Long.MIN_VALUE;
-  private int probes;
 
   CutCheck(Loop loop, Monitor monitor) {
     this.loop = loop;
@@ -67,10 +65,14 @@ final class CutCheck {
     if (reply.usage().reported() && group.attached == null) {
       holds(reply.usage().inputTokens());
     }
-    return reply.undercount() instanceof Outcome.Undercount doubt
-            && doubt.leastTokens() <= contextTokens
-        ? reply.with(doubt.ifWhole(), reply.usage())
-        : reply;
+    Outcome.Answered judged = reply.within(contextTokens);
+    return judged.undercount() != null && judged.results().size() > 1
+        ? new Outcome.BadPack(judged.usage())
+        : judged;
+  }
+
+  long contextTokens() {
+    return contextTokens;
   }
 
   private void holds(long tokens) {
@@ -89,22 +91,20 @@ final class CutCheck {
   /** One that is long enough to decide all the held replies. */
   CallGroup probe(Probes wording) {
     long tokens = held.values().stream().mapToLong(Held::leastTokens).max().orElseThrow();
-    CallGroup probe = wording.uncachable(Math.toIntExact(tokens * PROBE_BYTES_PER_TOKEN));
-    probe.isFree = probes < MOST_FREE_PROBES;
-    probe.freesReplies = probe.isFree;
-    return probe;
+    return wording.uncachable(Math.toIntExact(tokens * PROBE_BYTES_PER_TOKEN));
   }
 
   void sent(CallGroup group) {
-    if (group.measuresContext) {
-      isProbeOpen = true;
-      probes++;
-    }
+    isProbeOpen |= group.measuresContext;
   }
 
   void probed(CallGroup probe, Outcome outcome, long now) {
     long wanted = probe.textBytes / PROBE_BYTES_PER_TOKEN;
     switch (outcome) {
+      // Such a gateway does not really count, so no cut can show.
+      case Outcome.Answered reply
+          when reply.usage().inputTokens() < Outcome.Undercount.SMALLEST_CONTEXT ->
+          holds(Long.MAX_VALUE);
       case Outcome.Answered reply when reply.usage().inputTokens() < wanted -> {
         cuts = true;
         loop.execute(this::releaseDecided);

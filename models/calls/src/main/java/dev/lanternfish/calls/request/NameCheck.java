@@ -164,7 +164,7 @@ final class NameCheck {
   }
 
   void sent(CallGroup group) {
-    freeProbesSent += group.isFree && !group.measuresContext && !group.provesSight ? 1 : 0;
+    freeProbesSent += group.isFree && !group.provesSight ? 1 : 0;
   }
 
   /** Another site's replies can decide it too. */

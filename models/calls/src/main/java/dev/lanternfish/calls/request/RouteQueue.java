@@ -163,7 +163,7 @@ final class RouteQueue
   }
 
   RequestForm form(Question question) {
-    return packs.form(probes.promptOf(question), groupLimit(), packer.mostBytes());
+    return packs.form(probes.promptOf(question), groupLimit(), packer.mostBytes()).within(cuts.contextTokens());
   }
 
   Health.@Nullable Trouble trouble(long now) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.batch;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -56,6 +58,8 @@ class BatchCollectorTest implements Delivery.Sink {
   private final List<Delivery.Item> delivered = new ArrayList<>();
   private final Set<String> agreedNames = new HashSet<>();
   private List<String> liveNames = List.of();
+  private String start = "ticket ";
+  private long liveContext;
   @TempDir private Path scratch;
 
   @Test
@@ -96,6 +100,31 @@ class BatchCollectorTest implements Delivery.Sink {
   void oneLineUnderTheModelsOwnNameSettlesTheName() {
     collect(IntStream.range(0, 30).mapToObj(i -> signed(i == 29 ? "quill" : "pebble")).toList());
     assertThat(agreedNames).containsExactly("quill");
+  }
+
+  /** Each text has 5,100 tokens, nearly all of them in a start that they share. */
+  @ParameterizedTest
+  @CsvSource({
+    // The first line's count, the others' counts and cached tokens, what live calls showed.
+    "2048, 2048, 2047, 0, 0",
+    "2048, 1, 0, 0, 0",
+    "0, 0, 0, 2048, 0",
+    "5100, 5100, 5099, 0, 30",
+    "5100, 1, 0, 0, 30",
+    "5100, 600, 0, 0, 30",
+    "1, 1, 0, 5100, 30"
+  })
+  void aLineCountsIfTheContextIsKnownToHoldItsText(int first, int others, int cached, int live, int kept) {
+    start = "A rule is here. ".repeat(1275);
+    liveContext = live;
+    collect(IntStream.range(0, 30).mapToObj(i -> i == 29 ? counted(first, 0) : counted(others, cached)).toList());
+    assertThat(delivered).hasSize(kept).allMatch(item -> item.value() != null);
+  }
+
+  private static String counted(int input, int cached) {
+    String usage = """
+        {"usage": {"prompt_tokens": %d, "completion_tokens": 2, "prompt_tokens_details": {"cached_tokens": %d}},""";
+    return usage.formatted(input, cached) + VALUE.substring(1);
   }
 
   private static String signed(String name) {
@@ -144,11 +173,11 @@ class BatchCollectorTest implements Delivery.Sink {
             1,
             1000,
             true,
-            0);
+            0, liveContext);
     var owner = new Shortfall(store, survey, Runnable::run);
     for (int i = 0; i < lines; i++) {
       owner.add(
-          0, form, liveNames, new CallKey(i + 1, i + 1, i + 1, 0), ("ticket " + i).getBytes(UTF_8));
+          0, form, liveNames, new CallKey(i + 1, i + 1, i + 1, 0), (start + i).getBytes(UTF_8));
     }
     return owner.finish().join().files().getFirst();
   }

@@ -113,7 +113,7 @@ class BatchFilesTest {
   void aLineNamesTheModelAsItsGatewayDoes() {
     List<byte[]> texts = List.of("a \"quill\"".getBytes(UTF_8));
     Model west = model.via(new Route(GATEWAY, "quill-west", model.prices(), false));
-    BatchLine line = BatchLine.of(prompt, List.of(keyOf("")), texts, 0, List.of());
+    BatchLine line = BatchLine.of(prompt, List.of(keyOf("")), texts, 0, List.of(), null);
     assertThat(line.bodyFor(west.remoteName()))
         .asString(UTF_8)
         .isEqualTo(line.body().toStringUtf8().replace(":\"quill\"", ":\"quill-west\""))

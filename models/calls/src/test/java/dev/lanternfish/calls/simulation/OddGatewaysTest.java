@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.simulation;
 
+import dev.lanternfish.calls.simulation.Service.CachedStart;
 import static dev.lanternfish.calls.simulation.OddReplies.chat;
 import static dev.lanternfish.calls.simulation.OddReplies.pick;
 import static dev.lanternfish.calls.simulation.OddReplies.reply;
@@ -49,6 +50,10 @@ class OddGatewaysTest extends Simulated {
   static IntStream seeds() {
     int first = Integer.getInteger("seed", 0);
     return IntStream.range(first, first + Integer.getInteger("seeds", 100));
+  }
+
+  static IntStream fewerSeeds() {
+    return seeds().limit(Integer.getInteger("seeds", 40));
   }
 
   /** The oracle is the same job at a gateway that has no spell, and the gateway's own books. */
@@ -151,7 +156,7 @@ class OddGatewaysTest extends Simulated {
   void aCachedStartThatIsNotCountedIsNoCutAndNoRowIsBoughtTwice(int seed) {
     var random = new Random(seed * 1_000_003L);
     start(seed, 1 + random.nextInt(3), new Quota(300, 0, 0, 0));
-    gateway.omitsCachedStart = true;
+    gateway.cachedStart = CachedStart.OMITTED;
     gateway.contextTokens = seed % 2 == 0 ? 12_000 : Long.MAX_VALUE;
     gateway.failShare = seed % 3 == 0 ? 0.3 : 0;
     String rules = "A rule is here. ".repeat(random.nextInt(700, 2000));
@@ -176,6 +181,59 @@ class OddGatewaysTest extends Simulated {
     assertThat(gateway.arrivals)
         .filteredOn(request -> !request.isProbe() && request.status == 200)
         .hasSize(1 + texts.size());
+  }
+
+  /** The oracle is the server's own context, however it counts what it has cached. */
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void noWayOfCountingACachedStartHidesACutOrCostsAGoodRow(int seed) {
+    var random = new Random(seed * 1_000_003L);
+    start(seed, 1 + random.nextInt(3), new Quota(300, 0, 0, 0));
+    gateway.cachedStart = pick(random, List.of(CachedStart.values()));
+    gateway.contextTokens = pick(random, List.of(2048, 8192));
+    boolean startIsCut = random.nextBoolean();
+    // A rule has four tokens, so the start has 0.6 to 0.8 contexts, or 2.2 to 3.
+    double contexts = startIsCut ? random.nextDouble(2.2, 3) : random.nextDouble(0.6, 0.8);
+    String rules = "A rule is here. ".repeat((int) (contexts * gateway.contextTokens / 4));
+    if (random.nextBoolean()) {
+      gateway.arrivals.add(new Arrival("another", List.of(rules), 1, 0));
+    }
+    List<String> texts =
+        IntStream.range(0, 30)
+            .mapToObj(i -> (i % 3 == 0 ? "" : rules) + i + " It is late.".repeat(random.nextInt(50)))
+            .toList();
+    Run job = world.job(texts);
+    job.function = ModelFunction.COMPLETE;
+
+    assertThat(job.finish().error).isNull();
+    for (String text : texts) {
+      assertThat(job.outcomes.get(text) instanceof Answer.Value)
+          .as("an answer about %d bytes, with a start that is %s", text.length(), gateway.cachedStart)
+          .isEqualTo(text.length() / 4 <= gateway.contextTokens);
+      assertThat(gateway.requestsFor(text)).isEqualTo(1);
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0, 1", "10, 1", "10, 4"})
+  void aGatewayThatDoesNotReallyCountCostsOneProbeAndNoRow(int count, int packRows) {
+    start(1, new Quota(300, 0, 0, 0));
+    gateway.constantCount = count;
+    List<String> texts = rows(LONG_TEXT.repeat(packRows == 1 ? 3 : 1), 40);
+    world.job(texts).with(run -> run.packRows = packRows).finish().assertRight();
+    assertThat(gateway.arrivals).filteredOn(Arrival::isProbe).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20, 21})
+  void aProbeOfTheContextIsInsideTheBudget(int calls) {
+    start(1, new Quota(300, 0, 0, 0));
+    gateway.constantCount = 10;
+    Run query = world.query(rows(LONG_TEXT.repeat(3), 20));
+    query.budget = new ModelSettings.Budget(calls, Long.MAX_VALUE, Double.MAX_VALUE);
+    query.finish();
+    assertThat(gateway.arrivals.size()).isLessThanOrEqualTo(calls);
+    assertThat(query.error == null).as("it ends well").isEqualTo(calls == 21);
   }
 
   @ParameterizedTest

@@ -162,8 +162,20 @@ final class Service {
   /** It reads so many tokens of each text, and says nothing of the rest. */
   long contextTokens = Long.MAX_VALUE;
 
-  /** Whether it leaves out of its count the start that a text shares with any earlier one. */
-  boolean omitsCachedStart;
+  /** How a server counts the start that a text shares with any earlier one. */
+  enum CachedStart {
+    NOT_CACHED,
+    /** As part of the input, and again as cached. */
+    INCLUDED,
+    /** Only as cached. */
+    APART,
+    OMITTED
+  }
+
+  CachedStart cachedStart = CachedStart.NOT_CACHED;
+
+  /** The input tokens that every reply reports, if it does not really count. */
+  @Nullable Integer constantCount;
 
   /** What it sends in place of its usual reply, if anything. */
   Function<Arrival, @Nullable Odd> oddly = _ -> null;
@@ -318,7 +330,8 @@ final class Service {
             .mapToDouble(text -> Math.max(0, text.length() * density - contextTokens))
             .sum();
     arrival.inputTokens = extraTokens + (long) Math.ceil(bytes * density - unread);
-    if (omitsCachedStart) {
+    long cachedTokens = 0;
+    if (cachedStart != CachedStart.NOT_CACHED) {
       String text = arrival.texts.getFirst();
       int cached =
           arrivals.stream()
@@ -326,7 +339,8 @@ final class Service {
               .mapToInt(other -> Strings.commonPrefix(text, other.texts.getFirst()).length())
               .max()
               .orElse(0);
-      arrival.inputTokens -= (long) Math.min(cached * density, contextTokens);
+      cachedTokens = (long) Math.min(cached * density, contextTokens);
+      arrival.inputTokens -= cachedStart == CachedStart.INCLUDED ? 0 : cachedTokens;
     }
     Map<String, Object> body =
         new HashMap<>(
@@ -335,7 +349,8 @@ final class Service {
     if (reportsUsage) {
       body.put(
           "usage",
-          Map.of("prompt_tokens", arrival.inputTokens, "completion_tokens", arrival.outputTokens));
+          Map.of("prompt_tokens", constantCount == null ? arrival.inputTokens : constantCount, "completion_tokens", arrival.outputTokens,
+ "prompt_tokens_details", Map.of("cached_tokens", cachedStart == CachedStart.OMITTED ? 0 : cachedTokens)));
     }
     return Json.write(body);
   }

@@ -356,7 +356,8 @@ final class ChatPrompt implements Prompt {
         return new Outcome.Reworded(completion.usage());
       }
       Outcome outcome = answers.read(completion, thoughtEndOfRows);
-      outcome = cut.check(wantsLogprobs ? Logprobs.rate(outcome, shape, completion) : outcome);
+      outcome = cut.check(wantsLogprobs ? Logprobs.rate(outcome, shape, completion) : outcome,
+ !completion.usage().reported() && completion.writtenTokens() > 0);
       boolean tellsOfSchema = rows == 1 && (shapeOmitted || terse != null);
       return tellsOfSchema && outcome instanceof Outcome.Answered answered
           ? judgeSchema(answered, completion.content().stripLeading())

@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.api;
 
+import java.util.Collections;
 import com.google.common.primitives.Ints;
 import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.Model;
@@ -18,8 +19,7 @@ import java.util.List;
  * @param leastTokens what every count of the request's whole texts reaches
  */
 record CutInputs(boolean isChat, long leastTokens) {
-  // A lower count is no cut, but a gateway that does not really count.
-  private static final int SMALLEST_CHAT_CONTEXT = 500;
+  /** A lower count is no cut, but a gateway that does not really count. */
   private static final int SMALLEST_EMBEDDING_CONTEXT = 120;
 
   /** A gateway that estimates by length counts at least one token for so many bytes. */
@@ -57,7 +57,7 @@ record CutInputs(boolean isChat, long leastTokens) {
   }
 
   private static int smallestContext(boolean isChat) {
-    return isChat ? SMALLEST_CHAT_CONTEXT : SMALLEST_EMBEDDING_CONTEXT;
+    return isChat ? Outcome.Undercount.SMALLEST_CONTEXT : SMALLEST_EMBEDDING_CONTEXT;
   }
 
   private static CutInputs of(Model model, boolean isChat, List<byte[]> texts) {
@@ -100,24 +100,29 @@ record CutInputs(boolean isChat, long leastTokens) {
     return unit < 0x80 ? Character.isLetterOrDigit(unit) : unit >= 0xC3 && unit < 0xE2;
   }
 
-  /** Takes the answers out of a reply that did not read its whole request. */
-  Outcome check(Outcome outcome) {
+  /**
+   * Takes the answers out of a reply that may not have read its whole request.
+   *
+   * @param countsNoInput whether it counts its output but no input, as when all of that was cached
+   */
+  Outcome check(Outcome outcome, boolean countsNoInput) {
     TokenUsage usage = outcome.usage();
-    // Some gateways leave the cache's tokens out of the input. For the others this errs upwards.
-    long counted = usage.inputTokens() + usage.cachedTokens() + usage.cacheWriteTokens();
+    long counted = countsNoInput ? 0 : usage.inputTokens();
+    // A cache can make a chat reply's count as small as any, so only a probe shows a false count.
     if (counted >= leastTokens
-        || counted < smallestContext(isChat)
+        || leastTokens <= smallestContext(isChat)
+        || (!isChat && counted < SMALLEST_EMBEDDING_CONTEXT)
         || !(outcome instanceof Outcome.Answered answered)) {
       return outcome;
     }
-    if (answered.results().size() > 1) {
+    if (!isChat && answered.results().size() > 1) {
       return new Outcome.BadPack(usage);
     }
     String message =
         "the gateway counted only %d tokens of the input; if it cut none, set the model's max_input_bytes"
-            .formatted(usage.inputTokens());
+            .formatted(counted);
     return new Outcome.Answered(
-        List.of(new Result.Failure(Reason.INPUT_TOO_LONG, message)),
+        Collections.nCopies(answered.results().size(), new Result.Failure(Reason.INPUT_TOO_LONG, message)),
         usage,
         answered.signature(),
         isChat ? new Outcome.Undercount(leastTokens, answered.results()) : null);

@@ -21,7 +21,7 @@ public sealed interface Outcome {
 
   /**
    * @param results one for each input, in the inputs' order
-   * @param undercount null unless its input has failed only for the reply's count of tokens
+   * @param undercount null unless its inputs have failed only for the reply's count of tokens
    */
   record Answered(
       List<Result> results, TokenUsage usage, Signature signature, @Nullable Undercount undercount)
@@ -32,6 +32,13 @@ public sealed interface Outcome {
 
     public Answered with(List<Result> others, TokenUsage billed) {
       return new Answered(others, billed, signature);
+    }
+
+    /** What it says, given that the server's context holds at least so many tokens. */
+    public Answered within(long contextTokens) {
+      return undercount != null && undercount.leastTokens() <= contextTokens
+          ? with(undercount.ifWhole(), usage)
+          : this;
     }
 
     /** A reply that echoes its route's own name for the model does not say which model that is. */
@@ -48,7 +55,10 @@ public sealed interface Outcome {
    * @param leastTokens the server has read the text whole if its context holds so many
    * @param ifWhole what the reply then says
    */
-  record Undercount(long leastTokens, List<Result> ifWhole) {}
+  record Undercount(long leastTokens, List<Result> ifWhole) {
+    /** No chat model's context holds fewer tokens. */
+    public static final int SMALLEST_CONTEXT = 500;
+  }
 
   /**
    * It has the form of an answer, but is not known to be the model's whole answer. That may be the

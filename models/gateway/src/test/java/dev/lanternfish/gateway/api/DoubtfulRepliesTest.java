@@ -78,7 +78,9 @@ class DoubtfulRepliesTest extends ProviderFixture {
           `Посылка опоздала. `   | 'prompt_tokens':2048                                              | INPUT_TOO_LONG
           包裹又迟到了。           | 'prompt_tokens':2048                                              | INPUT_TOO_LONG
           `The parcel is late. ` | 'prompt_tokens':20000                                             | Late.
-          `The parcel is late. ` | 'prompt_tokens':10                                                | Late.
+          `The parcel is late. ` | 'prompt_tokens':10                                                | INPUT_TOO_LONG
+          `The parcel is late. ` | 'prompt_tokens':0                                                 | INPUT_TOO_LONG
+          `The parcel is late. ` | 'prompt_tokens':8192,'prompt_tokens_details':{'cached_tokens':8191} | INPUT_TOO_LONG
           `The parcel is late. ` | 'prompt_tokens':900,'cache_read_input_tokens':24000               | Late.
           `The parcel is late. ` | 'prompt_tokens':900,'prompt_tokens_details':{'cached_tokens':24000} | Late.
           `The parcel is late. ` | 'prompt_tokens':900,'cache_creation_input_tokens':24000           | Late.
