@@ -134,13 +134,8 @@ public final class Owner {
 
   private boolean isByAnother(Delivery delivery) {
     Model model = delivery.purchase().model();
-    ServedName served = remoteModel(model).servedName(model);
-    if (delivery.agreed()) {
-      served.observeBatch(delivery.servedBy(), model);
-    }
     return model.kind() == Model.Kind.CHAT
-        && !served.admits(new Signature(delivery.servedBy(), false), model)
-        && !(delivery.agreed() && served.isOpen(model));
+        && !remoteModel(model).servedName(model).admitsBatch(delivery.servedBy(), delivery.agreed(), model);
   }
 
   /** The ids of the surveys that its statements are part of. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ServedName {
   private boolean usesOwnName;
+  private boolean batchesUseOwnName;
   private boolean hasGoneUnnamed;
   private @Nullable String agreed;
 
@@ -19,13 +20,20 @@ public final class ServedName {
     usesOwnName = usesOwnName || (!reply.countsNothing() && reply.names(model));
   }
 
-  /** Notes the name that a batch has settled on. It is empty if that is the one asked for. */
-  public void observeBatch(String name, Model model) {
-    observe(new Signature(name.isEmpty() ? model.remoteName() : name, false), model);
+  /**
+   * Whether a batch's replies under that name are the model's. They teach nothing about live ones,
+   * since another deployment may have written them.
+   *
+   * @param agreed whether the batch has settled on that name
+   */
+  public boolean admitsBatch(String name, boolean agreed, Model model) {
+    var signature = new Signature(name, false);
+    batchesUseOwnName |= agreed && (name.isEmpty() || signature.names(model));
+    return admits(signature, model) || (agreed && isOpen(model) && !batchesUseOwnName);
   }
 
   /** Whether the reply is known to be the model's. One that names no model is taken to be. */
-  public boolean admits(Signature reply, Model model) {
+  boolean admits(Signature reply, Model model) {
     if (reply.name().isEmpty()) {
       return true;
     }
@@ -37,7 +45,7 @@ public final class ServedName {
   }
 
   /** Whether a name on which replies agree may yet be taken for the model's. */
-  public boolean isOpen(Model model) {
+  boolean isOpen(Model model) {
     return !usesOwnName && model.servedAs().isEmpty() && agreed == null;
   }
 

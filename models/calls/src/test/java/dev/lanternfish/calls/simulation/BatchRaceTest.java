@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.simulation;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -107,6 +108,21 @@ class BatchRaceTest extends Simulated {
     collectBatch("pebble", true);
 
     assertThat(liveCallsOfJob()).isEqualTo(bought);
+  }
+
+  /** Azure's batch deployment, for one, may answer under the name that it was asked for. */
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aBatchSaysNothingOfTheNameInLiveReplies(boolean isLearnedFirst) {
+    gateway.signs = _ -> "atlas";
+    query.cancel();
+    world.time.run(20);
+    if (isLearnedFirst) {
+      world.query(List.of("earlier")).finish().assertRight();
+    }
+    collectBatch("quill", true);
+    assertThat(liveCallsOfJob()).isZero();
+    world.query(rows("later", 20)).finish().assertRight();
   }
 
   private void collectBatch() {

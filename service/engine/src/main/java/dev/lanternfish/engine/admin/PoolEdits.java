@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.admin;
 
+import java.util.Set;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.ModelEntry;
 import dev.lanternfish.catalog.ModelEntry.AddedGateway;
@@ -50,16 +51,24 @@ final class PoolEdits {
 
   /**
    * A new {@code name} means another model. A gateway that kept a name of its own would go on
-   * serving the old one, and the answers of the two would mix.
+   * serving the old one, and the answers of the two would mix. So would a {@code batch_name}.
+   *
+   * @param stated the options that the statement sets
    */
-  static ModelEntry setOptions(ModelEntry model, Map<String, String> options) {
+  static ModelEntry setOptions(ModelEntry model, Map<String, String> options, Set<String> stated) {
     Predicate<String> changes =
         name -> !Objects.equals(model.options().get(name), options.get(name));
     List<AddedGateway> added = model.added();
     if (changes.test("name")) {
+      if (options.get("batch_name") instanceof String batchName && !stated.contains("batch_name")) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the batches of model \"%s\" would still go to \"%s\": set batch_name along with the name, or reset it first"
+                .formatted(model.name(), batchName));
+      }
       added = without(added, options.get("gateway"));
       for (AddedGateway gateway : added) {
-        if (gateway.options().containsKey("name")) {
+        if (gateway.options().containsKey("name") || gateway.options().containsKey("batch_name")) {
           throw new SqlException(
               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
               "gateway \"%s\" has its own name for model \"%s\", and would go on serving the old one: drop it from the model first, or set it as the model's gateway along with the name"

@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.gateways;
 
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
@@ -106,6 +107,23 @@ class ProviderRulesTest {
     assertThat(stats().arrivals).isZero();
     sql.run("SET model_cache = 'off'");
     assertThat(sql.rows("TABLE azure ORDER BY g")).isEqualTo(sql.rows(query + " ORDER BY g"));
+  }
+
+  @Test
+  void aNewNameLeavesNoBatchNameOfTheOldModel() throws SQLException {
+    define(Map.of(), "", ", batch_name = 'nightly'");
+    String alter = "ALTER MODEL " + model;
+    String rename = alter + " SET (name = 'newer')";
+    assertFails(sql, rename, "55000").hasMessageContaining("nightly");
+    sql.run(alter + " SET (name = 'new', batch_name = 'nightly')");
+    assertFails(sql, alter + " RESET (name)", "55000");
+
+    sql.run(alter + " RESET (batch_name)");
+    sql.run("CREATE GATEWAY second WITH (url = '%s', requests_per_second = 5)".formatted(provider.url()));
+    sql.run(alter + " ADD GATEWAY second WITH (batch_name = 'nightly')");
+    assertFails(sql, rename, "55000").hasMessageContaining("second");
+    sql.run(alter + " DROP GATEWAY second");
+    sql.run(rename);
   }
 
   @Test
