@@ -34,6 +34,7 @@ The requested name is often not the one in the reply, so refusing all others wou
 - **The name is not kept in the store.** That would protect such a worker too, but needs a new kind of file, with its backup, erasure and loss.
 - **Probes go before a batch is written,** and each line records the name that they had. At first the lines voted, and a fallback that wrote a whole batch won ([Z5201](bugs/fixed/Z5201-fallbacks-first-batch-is-stored.md)). Probing only when a batch has an unknown name would spare most gateways their one probe, but answers that come after a cancel have no job left to probe for them.
 - **A text that only another model answers fails the statement.** It first failed its row, as an unexplained 400 does, and a router that picks a model by the text then made good rows NULL ([Z5490](bugs/fixed/Z5490-router-makes-good-rows-null.md)). Counting such rows would still have lost the first few. The price is that one text which a gateway always hands to a fallback stops a job, until that is declared or switched off.
+- **A guardrail is declared.** Its billed notice has the same form as a router's answer, so no rule keeps promise 1 for both ([Z5491](bugs/fixed/Z5491-billed-guardrail-fails-the-statement.md)). The statement's error names both options. A reply under a name in `guardrails` is then the gateway's refusal of that text, and is tried as any refusal is.
 
 Embeddings keep their own check, which is in the store and fails the statement at the first difference.
 

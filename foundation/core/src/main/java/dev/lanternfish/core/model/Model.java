@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * and how answers are kept, and is the same on every route.
  *
  * @param servedAs the further names that its replies may give it; no part of an answer's key
+ * @param guardrails the names under which a gateway answers with a notice, in place of the model
  * @param temperature null is not sent
  * @param parameters a JSON object, with sorted keys, whose fields are added to each request
  * @param maxOutputTokens 0 leaves the cap to each function
@@ -41,6 +42,8 @@ public record Model(
     Kind kind,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
         List<String> servedAs,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        List<String> guardrails,
     @Nullable Double temperature,
     String parameters,
     int maxOutputTokens,
@@ -132,6 +135,7 @@ public record Model(
             List.of(new Route(gateway, remoteName, Prices.of(inputPrice, outputPrice), false))),
         kind,
         List.of(),
+        List.of(),
         temperature,
         NO_PARAMETERS,
         maxOutputTokens,
@@ -220,6 +224,7 @@ public record Model(
         routes,
         kind,
         servedAs,
+        guardrails,
         temperature,
         parameters,
         maxOutputTokens,

@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.batch;
 
-import java.util.HashMap;
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.request.Overlap;
@@ -31,7 +29,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,7 +54,9 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
 
   private boolean usesOwnName;
 
-  /** The most input tokens counted under each name. That server's context holds at least so many. */
+  /**
+   * The most input tokens counted under each name. That server's context holds at least so many.
+   */
   private final Map<String, Long> contexts = new HashMap<>();
 
   private @Nullable Prompt prompt;
@@ -85,7 +87,7 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
           Signature signature = provider.signature(model.gateway().api(), reply.body());
           usesOwnName |= !signature.countsNothing() && signature.names(model);
           long counted = provider.usage(model.gateway().api(), reply.body(), 0, 0).inputTokens();
- contexts.merge(signature.name(), counted, Math::max);
+          contexts.merge(signature.name(), counted, Math::max);
         }
       }
     }
@@ -188,7 +190,8 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
   }
 
   private long contextTokens(Outcome.Answered reply, BatchLine line) {
-    return Math.max(contexts.getOrDefault(reply.signature().name(), 0L), line.contextTokensOn(model.route()));
+    return Math.max(
+        contexts.getOrDefault(reply.signature().name(), 0L), line.contextTokensOn(model.route()));
   }
 
   /** The owners judge the rest, since they may know the model's name from live calls. */

@@ -1,11 +1,11 @@
 package dev.lanternfish.calls.batch;
 
-import dev.lanternfish.core.model.Route;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.Question;
+import dev.lanternfish.core.model.Route;
 import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.http.Post;
 import dev.lanternfish.gateway.provider.Prompt;
@@ -47,7 +47,8 @@ record BatchLine(
       List<CallKey> keys,
       List<byte[]> texts,
       int packCheck,
-      @Nullable List<String> names, @Nullable Context context) {
+      @Nullable List<String> names,
+      @Nullable Context context) {
     int cap = fullCap(prompt, texts);
     Post post = prompt.encode(texts, cap, Tier.BATCH).post();
     return new BatchLine(
@@ -59,12 +60,15 @@ record BatchLine(
         prompt.model().remoteName(),
         Slices.wrappedBuffer(post.body()),
         keys.size() > 1 ? packCheck : 0,
-        names, context);
+        names,
+        context);
   }
 
   /** How many tokens a batch on that route is known to read. */
   long contextTokensOn(Route route) {
-    return context != null && context.gateway().equals(route.gatewayName()) && route.nameInBatches().equals(remoteName)
+    return context != null
+            && context.gateway().equals(route.gatewayName())
+            && route.nameInBatches().equals(remoteName)
         ? context.tokens()
         : 0;
   }
@@ -91,7 +95,8 @@ record BatchLine(
                 kept.stream().map(keys::get).toList(),
                 kept.stream().map(texts::get).toList(),
                 packCheck,
-                names, context));
+                names,
+                context));
   }
 
   TokenLoad load(Prompt prompt) {

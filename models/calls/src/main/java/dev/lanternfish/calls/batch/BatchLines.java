@@ -40,7 +40,7 @@ final class BatchLines {
       String remoteName,
       @JsonInclude(JsonInclude.Include.NON_DEFAULT) int packCheck,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable List<String> names,
- @JsonInclude(JsonInclude.Include.NON_NULL) BatchLine.@Nullable Context context) {}
+      @JsonInclude(JsonInclude.Include.NON_NULL) BatchLine.@Nullable Context context) {}
 
   private BatchLines() {}
 
@@ -96,7 +96,12 @@ final class BatchLines {
     for (BatchLine line : block) {
       var form =
           new Form(
-              line.question(), line.operation(), line.remoteName(), line.packCheck(), line.names(), line.context());
+              line.question(),
+              line.operation(),
+              line.remoteName(),
+              line.packCheck(),
+              line.names(),
+              line.context());
       writeField(
           out, form.equals(last) ? Slices.EMPTY_SLICE : Slices.wrappedBuffer(Sealed.write(form)));
       last = form;
@@ -135,7 +140,8 @@ final class BatchLines {
               form.remoteName(),
               readField(in),
               form.packCheck(),
-              form.names(), form.context()));
+              form.names(),
+              form.context()));
     }
     return lines;
   }

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.batch;
 
-import dev.lanternfish.gateway.provider.Outcome;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.MoreExecutors;
@@ -8,6 +7,7 @@ import dev.lanternfish.calls.request.RequestForm;
 import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.Deferral;
+import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.store.ObjectStore;
 import java.util.ArrayList;
@@ -43,8 +43,10 @@ public final class Shortfall {
       this.names = names;
       prompt = form.prompt();
       packCheck = form.packCheck();
-      context = form.contextTokens() > Outcome.Undercount.SMALLEST_CONTEXT
- ? new BatchLine.Context(prompt.model().gateway().name(), form.contextTokens()) : null;
+      context =
+          form.contextTokens() > Outcome.Undercount.SMALLEST_CONTEXT
+              ? new BatchLine.Context(prompt.model().gateway().name(), form.contextTokens())
+              : null;
     }
   }
 
@@ -123,7 +125,8 @@ public final class Shortfall {
   private void endDraft(int site) {
     Draft draft = requireNonNull(drafts.remove(site));
     Prompt prompt = draft.prompt;
-    BatchLine line = BatchLine.of(prompt, draft.keys, draft.texts, draft.packCheck, draft.names, draft.context);
+    BatchLine line =
+        BatchLine.of(prompt, draft.keys, draft.texts, draft.packCheck, draft.names, draft.context);
     TokenLoad load = line.load(prompt);
     unwrittenBytes.addAndGet(line.body().length());
     writing.execute(

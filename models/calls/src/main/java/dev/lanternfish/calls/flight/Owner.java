@@ -7,7 +7,6 @@ import dev.lanternfish.calls.batch.Shortfalls;
 import dev.lanternfish.calls.input.InputReader;
 import dev.lanternfish.calls.outcomes.Homes;
 import dev.lanternfish.calls.request.RemoteModel;
-import dev.lanternfish.calls.request.ServedName;
 import dev.lanternfish.calls.send.Senders;
 import dev.lanternfish.calls.send.Transmitter;
 import dev.lanternfish.calls.spending.Account;
@@ -26,7 +25,6 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
-import dev.lanternfish.gateway.provider.Signature;
 import dev.lanternfish.net.Link;
 import io.airlift.slice.Slice;
 import java.util.HashMap;
@@ -135,7 +133,9 @@ public final class Owner {
   private boolean isByAnother(Delivery delivery) {
     Model model = delivery.purchase().model();
     return model.kind() == Model.Kind.CHAT
-        && !remoteModel(model).servedName(model).admitsBatch(delivery.servedBy(), delivery.agreed(), model);
+        && !remoteModel(model)
+            .servedName(model)
+            .admitsBatch(delivery.servedBy(), delivery.agreed(), model);
   }
 
   /** The ids of the surveys that its statements are part of. */

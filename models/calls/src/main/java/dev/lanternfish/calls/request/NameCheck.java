@@ -197,7 +197,7 @@ final class NameCheck {
     String remark =
         reply.signature().names(model)
             ? "that is not its usual name there, and no tokens were counted, as with a guardrail"
-            : "if that is the same model, add the name to its option served_as";
+            : "if that is the same model, add the name to its option served_as, and if it is a guardrail, to guardrails";
     String message =
         "gateway \"%s\" answered as \"%s\" for model \"%s\"; %s"
             .formatted(model.gateway().name(), name, model.name(), remark);

@@ -10,7 +10,12 @@ import dev.lanternfish.gateway.provider.Prompt;
  * @param contextTokens the server's context has been seen to hold so many
  */
 public record RequestForm(
-    Prompt prompt, int mostRows, int mostBytes, boolean trusted, int packCheck, long contextTokens) {
+    Prompt prompt,
+    int mostRows,
+    int mostBytes,
+    boolean trusted,
+    int packCheck,
+    long contextTokens) {
   public RequestForm(Prompt prompt, int mostRows, int mostBytes, boolean trusted, int packCheck) {
     this(prompt, mostRows, mostBytes, trusted, packCheck, 0);
   }

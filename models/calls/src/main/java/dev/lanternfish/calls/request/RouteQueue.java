@@ -163,7 +163,9 @@ final class RouteQueue
   }
 
   RequestForm form(Question question) {
-    return packs.form(probes.promptOf(question), groupLimit(), packer.mostBytes()).within(cuts.contextTokens());
+    return packs
+        .form(probes.promptOf(question), groupLimit(), packer.mostBytes())
+        .within(cuts.contextTokens());
   }
 
   Health.@Nullable Trouble trouble(long now) {

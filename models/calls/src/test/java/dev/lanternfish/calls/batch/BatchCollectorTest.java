@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.batch;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -33,6 +31,8 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class BatchCollectorTest implements Delivery.Sink {
   private static final String VALUE =
@@ -114,15 +114,20 @@ class BatchCollectorTest implements Delivery.Sink {
     "5100, 600, 0, 0, 30",
     "1, 1, 0, 5100, 30"
   })
-  void aLineCountsIfTheContextIsKnownToHoldItsText(int first, int others, int cached, int live, int kept) {
+  void aLineCountsIfTheContextIsKnownToHoldItsText(
+      int first, int others, int cached, int live, int kept) {
     start = "A rule is here. ".repeat(1275);
     liveContext = live;
-    collect(IntStream.range(0, 30).mapToObj(i -> i == 29 ? counted(first, 0) : counted(others, cached)).toList());
+    collect(
+        IntStream.range(0, 30)
+            .mapToObj(i -> i == 29 ? counted(first, 0) : counted(others, cached))
+            .toList());
     assertThat(delivered).hasSize(kept).allMatch(item -> item.value() != null);
   }
 
   private static String counted(int input, int cached) {
-    String usage = """
+    String usage =
+        """
         {"usage": {"prompt_tokens": %d, "completion_tokens": 2, "prompt_tokens_details": {"cached_tokens": %d}},""";
     return usage.formatted(input, cached) + VALUE.substring(1);
   }
@@ -173,7 +178,8 @@ class BatchCollectorTest implements Delivery.Sink {
             1,
             1000,
             true,
-            0, liveContext);
+            0,
+            liveContext);
     var owner = new Shortfall(store, survey, Runnable::run);
     for (int i = 0; i < lines; i++) {
       owner.add(

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.simulation;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.lanternfish.calls.simulation.Run.rows;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A job with the cache off gets its batch's answers, while a query buys the same texts live. */
 class BatchRaceTest extends Simulated {

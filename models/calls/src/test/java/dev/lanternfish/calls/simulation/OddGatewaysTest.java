@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.simulation;
 
-import dev.lanternfish.calls.simulation.Service.CachedStart;
 import static dev.lanternfish.calls.simulation.OddReplies.chat;
 import static dev.lanternfish.calls.simulation.OddReplies.pick;
 import static dev.lanternfish.calls.simulation.OddReplies.reply;
@@ -10,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Throwables;
 import dev.lanternfish.calls.simulation.Service.Arrival;
+import dev.lanternfish.calls.simulation.Service.CachedStart;
 import dev.lanternfish.calls.simulation.Service.Odd;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -200,7 +200,8 @@ class OddGatewaysTest extends Simulated {
     }
     List<String> texts =
         IntStream.range(0, 30)
-            .mapToObj(i -> (i % 3 == 0 ? "" : rules) + i + " It is late.".repeat(random.nextInt(50)))
+            .mapToObj(
+                i -> (i % 3 == 0 ? "" : rules) + i + " It is late.".repeat(random.nextInt(50)))
             .toList();
     Run job = world.job(texts);
     job.function = ModelFunction.COMPLETE;
@@ -208,7 +209,9 @@ class OddGatewaysTest extends Simulated {
     assertThat(job.finish().error).isNull();
     for (String text : texts) {
       assertThat(job.outcomes.get(text) instanceof Answer.Value)
-          .as("an answer about %d bytes, with a start that is %s", text.length(), gateway.cachedStart)
+          .as(
+              "an answer about %d bytes, with a start that is %s",
+              text.length(), gateway.cachedStart)
           .isEqualTo(text.length() / 4 <= gateway.contextTokens);
       assertThat(gateway.requestsFor(text)).isEqualTo(1);
     }
@@ -379,12 +382,34 @@ class OddGatewaysTest extends Simulated {
     world.job(with(rows("row", 200), "CUTOFF")).finish().assertRight();
   }
 
-  @Test
-  @KnownBug(value = "Z5491", failure = "guardrail.*served_as")
-  void aTextThatOnlyAStandInAnswersFailsAlone() {
+  @ParameterizedTest
+  @CsvSource({"quill, 1", "atlas, 1", "quill, 4", "atlas, 4"})
+  void aTextThatOnlyADeclaredGuardrailAnswersFailsAlone(String usual, int packRows) {
+    gateway.signs = _ -> usual;
     gateway.oddly =
         request -> request.texts.contains("CUTOFF") ? standIn("guardrail").apply(request) : null;
-    world.job(with(rows("row", 200), "CUTOFF")).finish().assertRight();
+    Run job = world.job(with(rows("row", 200), "CUTOFF"));
+    job.guardrails = List.of("acme/guardrail");
+    job.packRows = packRows;
+    assertThat(job.finish().assertRight().outcomes.get("CUTOFF")).asString().contains("FILTERED");
+  }
+
+  /** Its notice cannot be told from the answer of a router's other model. */
+  @Test
+  void anUndeclaredGuardrailThatBillsFailsTheStatementAndNamesTheOption() {
+    gateway.oddly =
+        request -> request.texts.contains("CUTOFF") ? standIn("shield").apply(request) : null;
+    assertFailedFor(
+        world.job(with(rows("row", 200), "CUTOFF")).finish(), "\"shield\"", "guardrails");
+  }
+
+  @Test
+  void aDeclaredGuardrailThatAnswersEverythingFailsTheStatementAndNoRow() {
+    gateway.oddly = standIn("shield")::apply;
+    Run query =
+        world.query(rows("row", 50)).with(run -> run.guardrails = List.of("shield")).finish();
+    assertFailedFor(query, "guardrail");
+    assertThat(query.outcomes).isEmpty();
   }
 
   @Test

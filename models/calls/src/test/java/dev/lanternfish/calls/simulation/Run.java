@@ -56,6 +56,7 @@ final class Run {
   int weight = Workload.DEFAULT_WEIGHT;
   String remoteName = "quill";
   List<String> servedAs = List.of();
+  List<String> guardrails = List.of();
   int resumes;
   long clockSkewMillis;
   ModelFunction function = ModelFunction.SUMMARIZE;
@@ -188,6 +189,7 @@ final class Run {
             pool(0),
             function.modelKind(),
             servedAs,
+            guardrails,
             0.0,
             Model.NO_PARAMETERS,
             maxOutputTokens,

@@ -349,8 +349,13 @@ final class Service {
     if (reportsUsage) {
       body.put(
           "usage",
-          Map.of("prompt_tokens", constantCount == null ? arrival.inputTokens : constantCount, "completion_tokens", arrival.outputTokens,
- "prompt_tokens_details", Map.of("cached_tokens", cachedStart == CachedStart.OMITTED ? 0 : cachedTokens)));
+          Map.of(
+              "prompt_tokens",
+              constantCount == null ? arrival.inputTokens : constantCount,
+              "completion_tokens",
+              arrival.outputTokens,
+              "prompt_tokens_details",
+              Map.of("cached_tokens", cachedStart == CachedStart.OMITTED ? 0 : cachedTokens)));
     }
     return Json.write(body);
   }

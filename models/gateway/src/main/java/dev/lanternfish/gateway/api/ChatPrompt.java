@@ -342,6 +342,11 @@ final class ChatPrompt implements Prompt {
       if (written == null) {
         return refused(new Refusal(model, reply, inputTokens));
       }
+      if (written.signature().isOfGuardrail(model)) {
+        var notice =
+            new Result.Failure(Reason.FILTERED, "a guardrail answered in place of the model");
+        return new Outcome.BadInput(notice, false, written.usage());
+      }
       if (api.mayForbidStoring() && !dialect.store.answered(forbidsStoring)) {
         return new Outcome.Reworded(written.usage());
       }
@@ -356,8 +361,10 @@ final class ChatPrompt implements Prompt {
         return new Outcome.Reworded(completion.usage());
       }
       Outcome outcome = answers.read(completion, thoughtEndOfRows);
-      outcome = cut.check(wantsLogprobs ? Logprobs.rate(outcome, shape, completion) : outcome,
- !completion.usage().reported() && completion.writtenTokens() > 0);
+      outcome =
+          cut.check(
+              wantsLogprobs ? Logprobs.rate(outcome, shape, completion) : outcome,
+              !completion.usage().reported() && completion.writtenTokens() > 0);
       boolean tellsOfSchema = rows == 1 && (shapeOmitted || terse != null);
       return tellsOfSchema && outcome instanceof Outcome.Answered answered
           ? judgeSchema(answered, completion.content().stripLeading())

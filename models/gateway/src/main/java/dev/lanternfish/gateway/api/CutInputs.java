@@ -1,12 +1,12 @@
 package dev.lanternfish.gateway.api;
 
-import java.util.Collections;
 import com.google.common.primitives.Ints;
 import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.TokenUsage;
+import java.util.Collections;
 import java.util.List;
 
 /**
@@ -122,7 +122,8 @@ record CutInputs(boolean isChat, long leastTokens) {
         "the gateway counted only %d tokens of the input; if it cut none, set the model's max_input_bytes"
             .formatted(counted);
     return new Outcome.Answered(
-        Collections.nCopies(answered.results().size(), new Result.Failure(Reason.INPUT_TOO_LONG, message)),
+        Collections.nCopies(
+            answered.results().size(), new Result.Failure(Reason.INPUT_TOO_LONG, message)),
         usage,
         answered.signature(),
         isChat ? new Outcome.Undercount(leastTokens, answered.results()) : null);

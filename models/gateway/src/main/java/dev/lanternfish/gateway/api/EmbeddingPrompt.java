@@ -96,7 +96,8 @@ record EmbeddingPrompt(Model model, Question question, VectorCoding coding) impl
     return cut.check(
         tier == Tier.BATCH
             ? answered.with(answered.results(), answered.usage().in(tier))
-            : answered, false);
+            : answered,
+        false);
   }
 
   private Outcome askPlainly(TokenUsage billed) {

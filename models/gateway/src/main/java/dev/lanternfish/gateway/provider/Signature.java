@@ -29,6 +29,14 @@ public record Signature(String name, boolean countsNothing) {
     return DATE.matcher(bare).replaceFirst("");
   }
 
+  /** Whether it is declared to be a guardrail's. The model's own names never are. */
+  public boolean isOfGuardrail(Model asked) {
+    return !asked.guardrails().isEmpty()
+        && !name.isEmpty()
+        && !names(asked)
+        && asked.guardrails().stream().map(Signature::stem).anyMatch(stem()::equals);
+  }
+
   /** Whether it names the model that was asked for, or one that is declared to be that model. */
   public boolean names(Model asked) {
     if (name.equals(asked.remoteName())) {

@@ -67,7 +67,10 @@ public final class ModelCommands {
           alterModel(
               alter.name(),
               (old, _) ->
-                  PoolEdits.setOptions(old, merge(old.options(), alter.options(), alter.reset()), alter.options().keySet()));
+                  PoolEdits.setOptions(
+                      old,
+                      merge(old.options(), alter.options(), alter.reset()),
+                      alter.options().keySet()));
       case AddToPool add -> addToPool(add);
       case DropFromPool drop ->
           alterModel(drop.model(), (old, catalog) -> PoolEdits.drop(old, drop.gateway(), catalog));

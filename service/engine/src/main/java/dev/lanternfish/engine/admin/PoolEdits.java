@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.admin;
 
-import java.util.Set;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.ModelEntry;
 import dev.lanternfish.catalog.ModelEntry.AddedGateway;
@@ -11,6 +10,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -119,7 +119,9 @@ class ProviderRulesTest {
     assertFails(sql, alter + " RESET (name)", "55000");
 
     sql.run(alter + " RESET (batch_name)");
-    sql.run("CREATE GATEWAY second WITH (url = '%s', requests_per_second = 5)".formatted(provider.url()));
+    sql.run(
+        "CREATE GATEWAY second WITH (url = '%s', requests_per_second = 5)"
+            .formatted(provider.url()));
     sql.run(alter + " ADD GATEWAY second WITH (batch_name = 'nightly')");
     assertFails(sql, rename, "55000").hasMessageContaining("second");
     sql.run(alter + " DROP GATEWAY second");
