@@ -20,7 +20,7 @@ A file can hold a stand-in long after the real record is saved. So each save lis
 The bug's page had feared that a frozen coordinator's write would be recorded as lost, and then commit. A stand-in therefore has an id of its own. Saving it does not block the real record, which leaves out the cost that the stand-in showed.
 Stand-ins are saved only for a coordinator that has left the cluster, or one slow answer would mark all its statements as lost.
 
-**Cost.** [The manual](../docs/operate/audit.md#what-it-costs) has the figures: one write's latency, about 33 ms, for a query that has no work to overlap. Sharing saves less than was guessed: 500 queries at 50 a second made 462 to 482 writes.
+**Cost.** [The manual](../docs/operate/audit.md#keeping-and-losing-records) has the figures: one write's latency, about 33 ms, for a query that has no work to overlap. Sharing saves less than was guessed: 500 queries at 50 a second made 462 to 482 writes.
 It bounds the writes under heavier load.
 
 **Checked** on real processes: 30 sessions read 2,552 rows, one a query, until their coordinator was killed. Each had exactly one record. Of 2,563 records in all, 167 were stand-ins.

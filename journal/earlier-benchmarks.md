@@ -496,3 +496,9 @@ At 100,000 files of 20 columns, on a directory store, a whole query takes the co
 ## Commits on a distant store
 
 With 50 writers 100 ms away, release 0.5.0 made 9.7, 11.3 and 11.7 commits a second, at a p99 of 14.9, 7.9 and 5.7 s. It ran in turn with [0.6.0](../docs/internals/storage-benchmarks.md#commits-on-a-distant-store), with the benchmark's two source files copied in.
+
+## Growth of random queries
+
+`./lanternfish test -Dtest=GrowthBench -Ddialect.seed=2` times 300 random queries on tables of up to 3,600 and 36,000 rows, and prints those whose
+time grows over 20 times, or passes 5 s, where PostgreSQL's grows less. PostgreSQL's grew less for 239, and ours more for 3 of those.
+Each of the three has a subquery that is correlated with no equality, which runs here for all outer values at once.
