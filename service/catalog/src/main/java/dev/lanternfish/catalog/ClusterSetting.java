@@ -34,7 +34,17 @@ public enum ClusterSetting {
   LDAP_URL("", ClusterSetting::ldapUrl),
   LDAP_USER_DN("", ClusterSetting::userDn),
   LDAP_GROUP_BASE("", UnaryOperator.identity()),
-  LDAP_CA_FILE("", UnaryOperator.identity());
+  LDAP_CA_FILE("", UnaryOperator.identity()),
+  /**
+   * This and the other oidc settings let a signed token stand for a password, so that users need
+   * none here. They are off, since they need an issuer's address. Set them where the company has
+   * single sign-on. See journal/token-logins.md.
+   */
+  OIDC_ISSUER("", ClusterSetting::issuerUrl),
+  OIDC_AUDIENCE("", UnaryOperator.identity()),
+  OIDC_USER_CLAIM("sub", ClusterSetting::claim),
+  OIDC_GROUPS_CLAIM("groups", ClusterSetting::claim),
+  OIDC_CA_FILE("", UnaryOperator.identity());
 
   private static final Keyspace<String> KEYSPACE = Keyspace.of("cluster setting", String.class);
 
@@ -78,6 +88,20 @@ public enum ClusterSetting {
     checkArgument(
         value.matches("(ldaps://[\\w.-]+|ldap://(localhost|127\\.0\\.0\\.1))(:\\d{1,5})?/?"),
         "expected ldaps://host[:port], or ldap:// on loopback");
+    return value;
+  }
+
+  /** Its keys decide who logs in, so it is plain only within the machine. */
+  private static String issuerUrl(String value) {
+    checkArgument(
+        value.matches(
+            "(https://[\\w.-]+|http://(localhost|127\\.0\\.0\\.1|\\[::1]))(:\\d{1,5})?(/[\\w.~%/-]*)?"),
+        "expected https://host[:port][/path], or http:// on loopback");
+    return value;
+  }
+
+  private static String claim(String value) {
+    checkArgument(!value.isBlank(), "expected the name of a claim");
     return value;
   }
 

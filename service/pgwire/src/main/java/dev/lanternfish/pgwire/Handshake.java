@@ -22,6 +22,10 @@ final class Handshake {
   private static final int CANCEL_REQUEST = 80877102;
   private static final int VERSION_3_0 = 3 << 16;
   private static final int MAX_MESSAGE_BYTES = 10_000;
+
+  /** PostgreSQL's limit. A token with many groups is far longer than a password. */
+  private static final int MAX_PASSWORD_BYTES = 65_535;
+
   private static final int AUTHENTICATION_OK = 0;
   private static final int CLEARTEXT_PASSWORD = 3;
   private static final int SASL = 10;
@@ -153,7 +157,7 @@ final class Handshake {
 
   private Message awaitPasswordMessage() throws IOException {
     out.flush();
-    Message message = Message.read((char) in.readUnsignedByte(), in, MAX_MESSAGE_BYTES);
+    Message message = Message.read((char) in.readUnsignedByte(), in, MAX_PASSWORD_BYTES);
     if (message.type() != 'p') {
       throw new SqlException(SqlState.PROTOCOL_VIOLATION, "expected a password message");
     }

@@ -19,7 +19,6 @@ import java.security.GeneralSecurityException;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import javax.net.SocketFactory;
@@ -29,12 +28,6 @@ import javax.net.ssl.SSLSocketFactory;
 record Directory(String url, String userDn, String groupBase, String caFile) {
   private static final String USER = "{user}";
   private static final int TIMEOUT_MILLIS = 5000;
-
-  /**
-   * A directory ignores case and spaces, so that other spellings would be other users here. These
-   * characters also need no escaping in a name.
-   */
-  private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9._@-]{0,62}");
 
   static Optional<Directory> of(CatalogView catalog) {
     return Optional.of(
@@ -49,7 +42,7 @@ record Directory(String url, String userDn, String groupBase, String caFile) {
   /** The user's groups, or nothing if the password is wrong. */
   Optional<Set<String>> logIn(String user, String password) {
     // A bind with no password is an anonymous one, and succeeds.
-    if (password.isEmpty() || !NAME.matcher(user).matches()) {
+    if (password.isEmpty() || !DirectoryRoles.isUserName(user)) {
       return Optional.empty();
     }
     String dn = userDn.replace(USER, user);

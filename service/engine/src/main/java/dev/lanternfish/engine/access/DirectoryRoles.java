@@ -7,15 +7,26 @@ import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RoleEntry;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
 /**
- * The memberships that a user has from their LDAP groups, as of their last login. Those that an
- * administrator granted are left alone.
+ * The memberships that a user has from their groups in LDAP or in a token, as of their last login.
+ * Those that an administrator granted are left alone.
  */
 public record DirectoryRoles(long userId, Set<String> roles) {
   private static final Keyspace<DirectoryRoles> KEYSPACE =
       Keyspace.of("directory-roles", DirectoryRoles.class);
+
+  /**
+   * A directory ignores case and spaces, so that other spellings would be other users here. These
+   * characters also need no escaping in an LDAP name.
+   */
+  private static final Pattern NAME = Pattern.compile("[a-z0-9][a-z0-9._@-]{0,62}");
+
+  static boolean isUserName(String name) {
+    return NAME.matcher(name).matches();
+  }
 
   /** An administrator has granted these, so they no longer depend on the user's groups. */
   public static void granted(CatalogView catalog, String user, Set<String> granted) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.access;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.catalog.Bootstrap;
 import dev.lanternfish.catalog.CatalogView;
@@ -17,11 +19,14 @@ import dev.lanternfish.pgwire.Authenticator;
 import dev.lanternfish.pgwire.ScramVerifier;
 import dev.lanternfish.store.catalog.Catalog;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,6 +42,10 @@ public final class Logins implements Authenticator {
   private final Coordinators coordinators;
   private final PeerVersions versions;
   private final LoginThrottle throttle = new LoginThrottle(System::nanoTime);
+
+  /** A change of the issuer's settings starts afresh. */
+  private final Cache<Issuer, IssuerKeys> issuerKeys =
+      CacheBuilder.newBuilder().maximumSize(1).build();
 
   public Logins(Catalog store, AuditLog audit, Coordinators coordinators, PeerVersions versions) {
     this.coordinators = coordinators;
@@ -105,7 +114,7 @@ public final class Logins implements Authenticator {
       }
       Optional<Duration> delay = throttle.delay(user, address, proved);
       delay.ifPresent(Uninterruptibles::sleepUninterruptibly);
-      CompletableFuture<?> recorded = conclude(user, address, delay.map(_ -> proved));
+      CompletableFuture<?> recorded = conclude(user, address, delay.map(_ -> proved), "");
       confirm(proved);
       recorded.join();
     }
@@ -121,7 +130,7 @@ public final class Logins implements Authenticator {
             .isEmpty()) {
           throw new SqlException(
               SqlState.CANNOT_CONNECT_NOW,
-              "user \"%s\" was changed during this login: try again".formatted(user));
+              "user \"%s\" was changed during this login: try again".formatted(shown(user)));
         }
       } catch (SqlException e) {
         throw refused(user, address, e);
@@ -148,7 +157,8 @@ public final class Logins implements Authenticator {
 
   private static Optional<ScramVerifier> verifierIn(CatalogView catalog, String user) {
     Optional<RoleEntry> role = catalog.get(Keyspace.ROLES, user);
-    if (role.map(RoleEntry::password).isEmpty() && Directory.of(catalog).isPresent()) {
+    if (role.map(RoleEntry::password).isEmpty()
+        && (Directory.of(catalog).isPresent() || Issuer.of(catalog).isPresent())) {
       return Optional.empty();
     }
     return role.filter(RoleEntry::login)
@@ -156,8 +166,30 @@ public final class Logins implements Authenticator {
         .or(() -> Optional.of(ScramVerifier.decoy(Bootstrap.secret(catalog) + user)));
   }
 
+  /**
+   * Logs in the user that a token names, and returns that name.
+   *
+   * @throws SqlException if it is refused
+   */
+  public String admitBearer(String token, String address) {
+    String user =
+        Issuer.of(new CatalogView(store.snapshot()))
+            .flatMap(issuer -> issuer.claimedUser(token))
+            .orElseThrow(
+                () ->
+                    refused(
+                        "",
+                        address,
+                        new SqlException(
+                            SqlState.INVALID_PASSWORD,
+                            "the token names no user of this cluster's issuer")));
+    admit(user, address, token);
+    return user;
+  }
+
   @Override
   public void admit(String user, String address, String password) {
+    var reason = new StringBuilder();
     Optional<Boolean> verdict;
     try {
       Optional<ScramVerifier> stored = verifier(user);
@@ -168,11 +200,11 @@ public final class Logins implements Authenticator {
               () ->
                   stored
                       .map(verifier -> matches(verifier, password))
-                      .orElseGet(() -> askDirectory(user, password)));
+                      .orElseGet(() -> askElsewhere(user, password, reason::append)));
     } catch (SqlException e) {
       throw refused(user, address, e);
     }
-    conclude(user, address, verdict).join();
+    conclude(user, address, verdict, reason.toString()).join();
   }
 
   /**
@@ -188,8 +220,10 @@ public final class Logins implements Authenticator {
    * Throws a refusal. For a success, it completes once the login has waited enough for its record.
    *
    * @param verdict empty if the attempt got no turn
+   * @param reason what a refusal adds to its message
    */
-  private CompletableFuture<?> conclude(String user, String address, Optional<Boolean> verdict) {
+  private CompletableFuture<?> conclude(
+      String user, String address, Optional<Boolean> verdict, String reason) {
     if (verdict.orElse(false)) {
       // A full store must not shut out those who can mend it, so the login goes on regardless.
       return keep(record(AuditRecord.Event.LOGIN, user, address))
@@ -204,9 +238,15 @@ public final class Logins implements Authenticator {
                 ? SqlState.INVALID_PASSWORD
                 : SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
             (verdict.isPresent()
-                    ? "password authentication failed for user \"%s\""
-                    : "too many failed logins for user \"%s\" from this address: try again shortly")
-                .formatted(user)));
+                        ? "password authentication failed for user \"%s\""
+                        : "too many failed logins for user \"%s\" from this address: try again shortly")
+                    .formatted(shown(user))
+                + reason));
+  }
+
+  /** A token that was entered as the name must not reach the audit. */
+  private static String shown(String user) {
+    return Issuer.looksLikeToken(user) ? "(a token)" : user;
   }
 
   /** Records a refusal, and returns it. */
@@ -224,8 +264,30 @@ public final class Logins implements Authenticator {
   }
 
   private AuditRecord record(AuditRecord.Event event, String user, String address) {
-    return new AuditRecord(event, user, RoleEntry.idOf(new CatalogView(store.cached()), user))
+    return new AuditRecord(
+            event, shown(user), RoleEntry.idOf(new CatalogView(store.cached()), user))
         .with(Field.CLIENT, address);
+  }
+
+  /** A token never goes to the directory. */
+  private boolean askElsewhere(String user, String password, Consumer<String> reason) {
+    if (!Issuer.looksLikeToken(password)
+        || !(Issuer.of(new CatalogView(store.cached())).orElse(null) instanceof Issuer issuer)) {
+      return askDirectory(user, password);
+    }
+    IssuerKeys keys =
+        issuerKeys
+            .asMap()
+            .computeIfAbsent(
+                issuer, _ -> new IssuerKeys(() -> Discovery.keysOf(issuer), System::nanoTime));
+    return switch (issuer.check(user, password.strip(), keys, Instant.now())) {
+      case Issuer.Valid(Set<String> groups) ->
+          enrol(user, groups, role -> !role.superuser() && role.password() == null);
+      case Issuer.Invalid(String flaw) -> {
+        reason.accept(": the token " + flaw);
+        yield false;
+      }
+    };
   }
 
   private boolean askDirectory(String user, String password) {
@@ -237,13 +299,21 @@ public final class Logins implements Authenticator {
       LOG.warn("The LDAP server could not check a password: {}", String.valueOf(e.getCause()));
       throw e;
     }
-    if (groups.isEmpty()) {
-      return false;
-    }
-    Edit update = catalog -> DirectoryRoles.update(catalog, user, groups.get());
+    return groups.isPresent() && enrol(user, groups.get(), _ -> true);
+  }
+
+  /** Gives an eligible user the roles of their groups, and says whether they may log in. */
+  private boolean enrol(String user, Set<String> groups, Predicate<RoleEntry> isEligible) {
+    Edit update =
+        catalog -> {
+          if (catalog.get(Keyspace.ROLES, user).stream().allMatch(isEligible)) {
+            DirectoryRoles.update(catalog, user, groups);
+          }
+        };
     return new CatalogView(store.commit(update::changeOf))
         .get(Keyspace.ROLES, user)
         .filter(RoleEntry::login)
+        .filter(isEligible)
         .isPresent();
   }
 }

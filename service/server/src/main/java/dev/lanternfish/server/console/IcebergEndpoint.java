@@ -13,7 +13,10 @@ import dev.lanternfish.tables.RestCatalogServer;
 import java.util.Map;
 import java.util.Optional;
 
-/** The read-only Iceberg REST catalog, behind SQL logins given as HTTP Basic credentials. */
+/**
+ * The read-only Iceberg REST catalog, behind SQL logins given as HTTP Basic credentials or as a
+ * token.
+ */
 final class IcebergEndpoint {
   static final String ROOT = "/iceberg";
 
@@ -47,26 +50,31 @@ final class IcebergEndpoint {
         Json.write(Map.of("error", Map.of("code", status, "type", type, "message", message))));
   }
 
+  /** Throws if the credentials could not be checked. */
   private Optional<String> user(Request request) {
-    return request
-        .credentials("Basic")
-        .filter(BaseEncoding.base64()::canDecode)
-        .map(encoded -> new String(BaseEncoding.base64().decode(encoded), UTF_8).split(":", 2))
-        .filter(login -> login.length == 2 && admits(login[0], request.client(), login[1]))
-        .map(login -> login[0]);
-  }
-
-  /** Throws if the password could not be checked. */
-  private boolean admits(String user, String address, String password) {
     try {
-      coordinator.logins().admit(user, address, password);
-      return true;
+      return request
+          .credentials("Bearer")
+          .map(token -> coordinator.logins().admitBearer(token, request.client()))
+          .or(() -> request.credentials("Basic").flatMap(basic -> admit(basic, request.client())));
     } catch (SqlException e) {
       if (e.state() != SqlState.INVALID_PASSWORD
           && e.state() != SqlState.INVALID_AUTHORIZATION_SPECIFICATION) {
         throw e;
       }
-      return false;
+      return Optional.empty();
     }
+  }
+
+  private Optional<String> admit(String basic, String address) {
+    if (!BaseEncoding.base64().canDecode(basic)) {
+      return Optional.empty();
+    }
+    String[] login = new String(BaseEncoding.base64().decode(basic), UTF_8).split(":", 2);
+    if (login.length < 2) {
+      return Optional.empty();
+    }
+    coordinator.logins().admit(login[0], address, login[1]);
+    return Optional.of(login[0]);
   }
 }
