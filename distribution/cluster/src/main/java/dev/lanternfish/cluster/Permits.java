@@ -76,6 +76,9 @@ public interface Permits {
    */
   void setReachable(boolean reachable);
 
+  /** Says how many requests wait here. An owner that has fallen behind is lent permits. */
+  default void setQueued(long requests) {}
+
   /** The right to send one request. Each method may be called more than once. */
   interface Permit {
     /** Whether the lease still runs. Check it last thing before the write. */

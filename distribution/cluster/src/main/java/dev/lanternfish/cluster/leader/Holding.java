@@ -34,6 +34,9 @@ final class Holding {
   /** A per-minute share is granted in this many steps, and a per-second one less a step if idle. */
   private static final int STEPS = 8;
 
+  /** A grant runs a step ahead of its use, unless others still hold the permits. */
+  private static final double FULL_MINUTE = 1 - 0.5 / STEPS;
+
   private static final long IDLE_AFTER = 5 * SECOND;
 
   /** How far ahead a holder whose per-minute share has shrunk is left room for its new pace. */
@@ -109,6 +112,14 @@ final class Holding {
 
   long waitingTokens() {
     return usage.waitingTokens();
+  }
+
+  CatchUp.Queue queue(Share share) {
+    return new CatchUp.Queue(
+        usage.queued(),
+        QuotaLimit.ALL.stream()
+            .filter(QuotaLimit::isPerMinute)
+            .anyMatch(limit -> usage.inUse(limit) > FULL_MINUTE * share.granted().get(limit)));
   }
 
   long openRequests() {

@@ -9,7 +9,8 @@ import java.util.Map;
 
 /**
  * Moves the pace of idle owners to those with a backlog. A lender keeps at least a quarter of its
- * share and twice what it uses, and has it all back once it runs short.
+ * share and twice what it uses, and has it all back once it runs short. While none is idle, those
+ * that have fallen behind {@linkplain CatchUp catch up}.
  */
 final class Lending {
   private static final int IDLE_REVIEWS = 2;
@@ -21,8 +22,17 @@ final class Lending {
    * @param use the part that it used of the limit that binds it most
    * @param keptWaiting whether requests waited for permits all the time
    */
-  record Demand(Share share, double use, boolean keptWaiting) {}
+  record Demand(Share share, double use, boolean keptWaiting, CatchUp.Queue queue, double sentPerSecond) {
+    int ownParts() {
+      return share.shards() * Share.PARTS_PER_SHARD;
+    }
 
+    double usedParts() {
+      return use * share.parts();
+    }
+  }
+
+  private CatchUp catchUp = new CatchUp();
   private Map<Peer, Integer> idleReviews = Map.of();
   private Map<Peer, Integer> borrowed = Map.of();
 
@@ -34,6 +44,7 @@ final class Lending {
   void callIn() {
     idleReviews = Map.of();
     borrowed = Map.of();
+    catchUp = new CatchUp();
   }
 
   void review(List<Demand> owners) {
@@ -43,8 +54,8 @@ final class Lending {
     int spare = 0;
     for (Demand demand : owners) {
       Share share = demand.share();
-      int own = share.shards() * Share.PARTS_PER_SHARD;
-      double used = demand.use() * share.parts();
+      int own = demand.ownParts();
+      double used = demand.usedParts();
       if (used < own / 2.0 && demand.use() < FULL && !demand.keptWaiting()) {
         idle.put(share.holder(), idleReviews.getOrDefault(share.holder(), 0) + 1);
         if (idleReviews.getOrDefault(share.holder(), 0) + 1 >= IDLE_REVIEWS) {
@@ -60,6 +71,7 @@ final class Lending {
       next.put(borrowers.get(i), (spare + i) / borrowers.size());
     }
     idleReviews = idle;
-    borrowed = borrowers.isEmpty() ? Map.of() : next;
+    Map<Peer, Integer> toCatchUp = catchUp.review(owners);
+    borrowed = borrowers.isEmpty() || spare == 0 ? toCatchUp : next;
   }
 }

@@ -132,6 +132,7 @@ public final class ControlPlane implements Cluster, AutoCloseable {
     Metrics.more()
         .counter("lanternfish.gateway.charged.tokens", tags, permits, LeasedPermits::chargedTokens);
     Metrics.gauge("lanternfish.gateway.open.requests", tags, permits, LeasedPermits::openRequests);
+    Metrics.gauge("lanternfish.gateway.queued.requests", tags, permits, LeasedPermits::queued);
     return permits;
   }
 

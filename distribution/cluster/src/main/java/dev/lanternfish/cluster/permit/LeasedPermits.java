@@ -65,6 +65,7 @@ public final class LeasedPermits implements Permits {
   private long refused;
   private long shutOut;
   private long answerBytes;
+  private volatile long queued;
   private double refusedShare;
   private long waitingTokens;
   private long waitingOutput;
@@ -102,7 +103,8 @@ public final class LeasedPermits implements Permits {
             shutOut,
             waitingTokens,
             deliveries.count(),
-            answerBytes);
+            answerBytes,
+            queued);
     waitingTokens = 0;
     return usage;
   }
@@ -121,6 +123,15 @@ public final class LeasedPermits implements Permits {
 
   public synchronized void noteAnswers(long bytes) {
     answerBytes += bytes;
+  }
+
+  public long queued() {
+    return queued;
+  }
+
+  @Override
+  public void setQueued(long requests) {
+    queued = requests;
   }
 
   public boolean isReachable() {

@@ -12,6 +12,7 @@ package dev.lanternfish.cluster.protocol;
  *     since the last report
  * @param undelivered the requests that are now on their way
  * @param answerBytes the size of the answers that it has stored
+ * @param queued the requests that now wait to be sent
  */
 public record PermitUsage(
     Amounts spent,
@@ -21,9 +22,10 @@ public record PermitUsage(
     long shutOut,
     long waitingTokens,
     long undelivered,
-    long answerBytes) {
+    long answerBytes,
+    long queued) {
   public static final PermitUsage NONE =
-      new PermitUsage(Amounts.ZERO, Amounts.ZERO, Amounts.ZERO, 0, 0, 0, 0, 0);
+      new PermitUsage(Amounts.ZERO, Amounts.ZERO, Amounts.ZERO, 0, 0, 0, 0, 0, 0);
 
   public long inUse(QuotaLimit limit) {
     return spent.get(limit) - cooled.get(limit);

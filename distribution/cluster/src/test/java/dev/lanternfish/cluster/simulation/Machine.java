@@ -16,6 +16,12 @@ final class Machine {
   /** Until then its worker has nothing to send. */
   long idleUntil;
 
+  /** The requests that its worker has yet to send, or -1 if it always has more. */
+  long queued = -1;
+
+  /** Until then its worker reports a long queue, whatever it sends. */
+  long claimsQueuedUntil = Long.MIN_VALUE;
+
   /** Its worker's next write before then waits until then, with the lease already checked. */
   long freezesAtWriteUntil;
 

@@ -198,7 +198,8 @@ final class Network {
               real.shutOut(),
               real.waitingTokens(),
               real.undelivered(),
-              real.answerBytes());
+              real.answerBytes(),
+              real.queued());
         });
     return new Heartbeat(
         beat.askedAt(),

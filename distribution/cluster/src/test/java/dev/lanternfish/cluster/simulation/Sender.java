@@ -10,7 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongSupplier;
 
-/** A worker that always has more to send, and the kernel under it. */
+/** A worker that sends all that it may, and the kernel under it. */
 final class Sender {
   private static final long DELIVERY_TIMEOUT = Permits.DELIVERY_TIMEOUT.toNanos();
   private static final long WRITE_TIMEOUT = Permits.WRITE_TIMEOUT.toNanos();
@@ -64,13 +64,16 @@ final class Sender {
     hasConnected |= permits.heaviestRequest() < Long.MAX_VALUE;
     permits.setReachable(
         !hasConnected || node.machine.toGateway.delay(time.now()) <= DELIVERY_TIMEOUT);
+    permits.setQueued(time.now() < node.machine.claimsQueuedUntil ? 1_000_000 : Math.max(0, node.machine.queued));
     List<Request> gathered = new ArrayList<>();
     while (gathered.size() < permits.mostPerWrite()
+        && node.machine.queued != 0
         && permits.tryAcquire(nextTokens, 0, nextTokens) instanceof Permit permit) {
       if (world.bug == Bug.COOL_FROM_SEND) {
         permit.delivered();
       }
       gathered.add(new Request(permit, nextTokens));
+      node.machine.queued -= node.machine.queued > 0 ? 1 : 0;
       nextTokens = sizes.getAsLong();
     }
     if (gathered.isEmpty()) {

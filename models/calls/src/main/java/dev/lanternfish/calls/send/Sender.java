@@ -173,6 +173,10 @@ public final class Sender {
     return waiting;
   }
 
+  long queued() {
+    return sources.stream().mapToLong(Source::waiting).sum();
+  }
+
   boolean isIdle() {
     return sources.isEmpty();
   }

@@ -112,6 +112,9 @@ public final class Senders {
       idleChecks.setCount(sender, sender.isIdle() ? idleChecks.count(sender) + 1 : 0);
       sender.check(impaired.getAsBoolean());
     }
+    Map<String, Long> queued = new LinkedHashMap<>();
+    senders.forEach((gateway, sender) -> queued.merge(gateway.name(), sender.queued(), Long::sum));
+    queued.forEach((gateway, requests) -> cluster.permits(gateway).setQueued(requests));
     closeIf((_, sender) -> idleChecks.count(sender) > IDLE_CHECKS_BEFORE_CLOSING);
   }
 

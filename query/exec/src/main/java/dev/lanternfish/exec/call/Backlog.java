@@ -36,7 +36,10 @@ final class Backlog {
   /** With more than this of a second's requests unsent, it is the quota that holds them back. */
   private static final double LONG_QUEUE_SECONDS = 0.4;
 
-  /** Enough to go on until the leader has moved a slow owner's shards. Each ask holds its row. */
+  /**
+   * Enough to go on until the leader has moved a slow owner's shards. Each ask holds its row. It is
+   * at least so many even shares, or an operator that has slowed down could never speed up again.
+   */
   private static final int MOST_TARGETS_IN_OVERFLOW = 4;
 
   /**
@@ -62,6 +65,9 @@ final class Backlog {
   private final List<CallSite> sites;
   private final int fewest;
   private final boolean fuses;
+
+  /** The asks of a second, if it had its even share of the quota. */
+  private final double evenShare;
 
   /**
    * Longer under a limit of less than a request a second, or each would be forgotten by the next.
@@ -102,7 +108,8 @@ final class Backlog {
             .mapToInt(site -> QuotaRate.rowsPerRequest(site.model()))
             .reduce(fewest * (1 + company), Math::max);
     paidMemoryNanos = MEMORY_NANOS * QuotaRate.secondsPerTurn(sites.getFirst().model());
-    recentlyPaid = FIRST_SHARE * rowsPerSecond * (1 + company);
+    evenShare = rowsPerSecond * (1 + company);
+    recentlyPaid = FIRST_SHARE * evenShare;
   }
 
   /** Opens the pages for some of its calls at one site. */
@@ -194,8 +201,8 @@ final class Backlog {
   }
 
   private long target() {
-    long even = Math.max(fewest, (long) (recentlyPaid + lookUps()));
-    return even + Math.min(overflow, MOST_TARGETS_IN_OVERFLOW * even);
+    long usual = Math.max(fewest, (long) (recentlyPaid + lookUps()));
+    return usual + Math.min(overflow, MOST_TARGETS_IN_OVERFLOW * Math.max(usual, (long) evenShare));
   }
 
   private double lookUps() {

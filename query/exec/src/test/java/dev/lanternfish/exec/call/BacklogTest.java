@@ -119,6 +119,14 @@ class BacklogTest {
     assertThat(stuck).isBetween(4000L, 5200L);
   }
 
+  @Test
+  void anOperatorThatHasSlowedDownSpeedsUpAgainThoughAnOwnerStillHoldsItsAsks() {
+    run(10, 20, false);
+    stuck = 500;
+    run(10, 1000, false);
+    assertThat(run(1, 1000, false)).isEqualTo(1000);
+  }
+
   private long secondInWhich300GetStuck() {
     for (int i = 0; i < 300 && queue.pollLast() != null; i++) {
       stuck++;

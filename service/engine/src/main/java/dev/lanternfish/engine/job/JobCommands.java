@@ -64,7 +64,9 @@ public final class JobCommands {
     var schedules = new ScheduleCommands(scope, edit -> commit(name, edit));
     return switch (statement) {
       case JobStatement.SubmitJob submit when submit.schedule() instanceof String cron -> {
-        scope.caller().requireCommitted("submitting a job");
+        // The user's deadline runs while the statement is checked too.
+    Instant arrived = Instant.now();
+    scope.caller().requireCommitted("submitting a job");
         JobDefinition wanted = JobDefinition.of(scope, submit);
         try (var trial = scope.services().begin()) {
           schedules.create(name, cron, wanted, trial);
@@ -100,7 +102,7 @@ public final class JobCommands {
     try (var trial = new JobTrial(scope.services())) {
       JobDefinition definition = start(name, wanted, scope.user(), trial);
       var job =
-          JobEntry.submitted(name, scope.user(), self(), Instant.now()).dueIn(wanted.deadline());
+          JobEntry.submitted(name, scope.user(), self(), arrived).dueIn(wanted.deadline());
       commit(
           name,
           catalog -> {

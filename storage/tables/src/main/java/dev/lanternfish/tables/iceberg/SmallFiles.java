@@ -20,6 +20,9 @@ public final class SmallFiles {
 
   private static final int FILES_A_PARTITION = 2;
 
+  /** Files of so many rows read well enough to be left to the automatic merges. */
+  private static final long TINY_ROWS = 25_000;
+
   private SmallFiles() {}
 
   /** The small files that share a partition with another. */
@@ -34,6 +37,10 @@ public final class SmallFiles {
   public static List<DataFile> scattered(PartitionSpec spec, List<DataFile> written) {
     return byPartition(spec, written, TINY_BYTES).stream()
         .filter(partition -> partition.size() > FILES_A_PARTITION)
+        .filter(
+            partition ->
+                partition.stream().mapToLong(DataFile::recordCount).sum()
+                    < TINY_ROWS * partition.size())
         .flatMap(List::stream)
         .toList();
   }

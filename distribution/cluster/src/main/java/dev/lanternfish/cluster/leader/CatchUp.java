@@ -1,0 +1,119 @@
+package dev.lanternfish.cluster.leader;
+
+import com.google.common.math.Quantiles;
+import dev.lanternfish.cluster.leader.Lending.Demand;
+import dev.lanternfish.net.Peer;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Lends permits to the owners that have fallen behind, at the cost of all the others. An owner's
+ * share only matches what it is asked, so a queue that it inherited or built up in a slow spell
+ * would otherwise last until the job's end. See journal/a-jobs-end.md.
+ */
+final class CatchUp {
+  /** Permits idle while they move, and move only once the last change is obeyed. */
+  private static final int REVIEWS_PER_CHANGE = 4;
+
+  // Queues are measured against the median one, which askers keep at about a second's requests.
+  private static final double HARMLESS_LAG = 3;
+  private static final double LAG_PER_SHARE = 12;
+
+  /** When the other queues are shorter, one is measured against this much of its own requests. */
+  private static final double SHORTEST_USUAL_SECONDS = 0.5;
+
+  /** Queues this short differ by chance. */
+  private static final double SHORTEST_USUAL = 16;
+
+  /** A loan is a whole number of these parts of the borrower's share, so that it seldom changes. */
+  private static final int STEPS_PER_SHARE = 8;
+
+  private static final int MOST_SHARES = 2;
+
+  /** A borrower that uses this part of what it has may get so many times as much. */
+  private static final double FULL = 0.85;
+
+  private static final double GROWTH = 1.75;
+
+  private static final int MOST_LENT_ONE_IN = 4;
+
+  /**
+   * What waits at an owner.
+   *
+   * @param minuteIsFull whether it has used all that it is granted of a per-minute limit
+   */
+  record Queue(long requests, boolean minuteIsFull) {}
+
+  private Map<Peer, Integer> borrowed = Map.of();
+  private int reviews;
+
+  /** The parts that each owner has beyond those of its shards. They add up to 0. */
+  Map<Peer, Integer> review(List<Demand> owners) {
+    if (owners.size() > 1 && ++reviews % REVIEWS_PER_CHANGE == 0) {
+      borrowed = loans(owners);
+    }
+    return owners.stream().filter(each -> borrowed.containsKey(each.share().holder())).count()
+            == borrowed.size()
+        ? borrowed
+        : Map.of();
+  }
+
+  private static Map<Peer, Integer> loans(List<Demand> owners) {
+    double usualPerPart =
+        Quantiles.scale(owners.size() - 1)
+            .index((owners.size() - 1) / 2)
+            .compute(owners.stream().map(each -> (double) each.queue().requests() / each.ownParts()).toList());
+    Map<Demand, Integer> wishes = new LinkedHashMap<>();
+    Map<Demand, Integer> lenders = new LinkedHashMap<>();
+    for (Demand owner : owners) {
+      int wish = wish(owner, usualPerPart);
+      if (wish > 0) {
+        wishes.put(owner, wish);
+      } else {
+        lenders.put(owner, owner.ownParts());
+      }
+    }
+    int lent = Math.min(sum(wishes), sum(lenders) / MOST_LENT_ONE_IN);
+    Map<Peer, Integer> loans = new HashMap<>();
+    if (lent > 0) {
+      divide(lent, wishes, loans);
+      divide(-lent, lenders, loans);
+    }
+    return loans;
+  }
+
+  private static int wish(Demand owner, double usualPerPart) {
+    int own = owner.ownParts();
+    double ownRate = owner.sentPerSecond() * own / Math.max(1, owner.usedParts());
+    double usual =
+        Math.max(usualPerPart * own, Math.max(SHORTEST_USUAL, SHORTEST_USUAL_SECONDS * ownRate));
+    double needed = Math.min(MOST_SHARES, (owner.queue().requests() / usual - HARMLESS_LAG) / LAG_PER_SHARE);
+    double usable = usableParts(owner) / own - 1;
+    return own * (int) Math.round(Math.min(needed, usable) * STEPS_PER_SHARE) / STEPS_PER_SHARE;
+  }
+
+  /** More permits are of no use to an owner that lacks cores. A minute's permits come slowly. */
+  private static double usableParts(Demand owner) {
+    if (owner.use() >= FULL) {
+      return GROWTH * owner.usedParts();
+    }
+    return owner.queue().minuteIsFull() ? owner.share().parts() : owner.usedParts();
+  }
+
+  /** In proportion to the weights, rounding so that the amounts add up. */
+  private static void divide(int total, Map<Demand, Integer> weights, Map<Peer, Integer> amounts) {
+    int all = sum(weights);
+    int counted = 0;
+    for (Map.Entry<Demand, Integer> owner : weights.entrySet()) {
+      int before = total * counted / all;
+      counted += owner.getValue();
+      amounts.put(owner.getKey().share().holder(), total * counted / all - before);
+    }
+  }
+
+  private static int sum(Map<Demand, Integer> parts) {
+    return parts.values().stream().mapToInt(Integer::intValue).sum();
+  }
+}
