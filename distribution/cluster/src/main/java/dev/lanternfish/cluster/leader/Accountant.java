@@ -172,7 +172,13 @@ final class Accountant {
       total = total.plus(traffic);
       if (share.shards() > 0 && dealt.getOrDefault(share.holder(), 0) == share.shards()) {
         open += holding.openRequests();
-        demands.add(new Lending.Demand(share, use(share, traffic), keptWaiting, holding.queue(share), traffic.sentPerSecond()));
+        demands.add(
+            new Lending.Demand(
+                share,
+                use(share, traffic),
+                keptWaiting,
+                holding.queue(share),
+                traffic.sentPerSecond()));
         waits.add(new Turns.Demand(share, holding.waitingTokens(), traffic.sent() > 0));
       }
     }

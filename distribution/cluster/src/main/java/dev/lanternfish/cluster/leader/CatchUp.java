@@ -64,7 +64,10 @@ final class CatchUp {
     double usualPerPart =
         Quantiles.scale(owners.size() - 1)
             .index((owners.size() - 1) / 2)
-            .compute(owners.stream().map(each -> (double) each.queue().requests() / each.ownParts()).toList());
+            .compute(
+                owners.stream()
+                    .map(each -> (double) each.queue().requests() / each.ownParts())
+                    .toList());
     Map<Demand, Integer> wishes = new LinkedHashMap<>();
     Map<Demand, Integer> lenders = new LinkedHashMap<>();
     for (Demand owner : owners) {
@@ -89,7 +92,8 @@ final class CatchUp {
     double ownRate = owner.sentPerSecond() * own / Math.max(1, owner.usedParts());
     double usual =
         Math.max(usualPerPart * own, Math.max(SHORTEST_USUAL, SHORTEST_USUAL_SECONDS * ownRate));
-    double needed = Math.min(MOST_SHARES, (owner.queue().requests() / usual - HARMLESS_LAG) / LAG_PER_SHARE);
+    double needed =
+        Math.min(MOST_SHARES, (owner.queue().requests() / usual - HARMLESS_LAG) / LAG_PER_SHARE);
     double usable = usableParts(owner) / own - 1;
     return own * (int) Math.round(Math.min(needed, usable) * STEPS_PER_SHARE) / STEPS_PER_SHARE;
   }

@@ -22,7 +22,8 @@ final class Lending {
    * @param use the part that it used of the limit that binds it most
    * @param keptWaiting whether requests waited for permits all the time
    */
-  record Demand(Share share, double use, boolean keptWaiting, CatchUp.Queue queue, double sentPerSecond) {
+  record Demand(
+      Share share, double use, boolean keptWaiting, CatchUp.Queue queue, double sentPerSecond) {
     int ownParts() {
       return share.shards() * Share.PARTS_PER_SHARD;
     }

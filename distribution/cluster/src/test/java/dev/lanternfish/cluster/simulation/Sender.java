@@ -64,7 +64,8 @@ final class Sender {
     hasConnected |= permits.heaviestRequest() < Long.MAX_VALUE;
     permits.setReachable(
         !hasConnected || node.machine.toGateway.delay(time.now()) <= DELIVERY_TIMEOUT);
-    permits.setQueued(time.now() < node.machine.claimsQueuedUntil ? 1_000_000 : Math.max(0, node.machine.queued));
+    permits.setQueued(
+        time.now() < node.machine.claimsQueuedUntil ? 1_000_000 : Math.max(0, node.machine.queued));
     List<Request> gathered = new ArrayList<>();
     while (gathered.size() < permits.mostPerWrite()
         && node.machine.queued != 0

@@ -12,8 +12,12 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -41,6 +45,12 @@ final class Home {
   private final List<CompletableFuture<Void>> uploads = new ArrayList<>();
 
   private final BitSet shardsWithEntries = new BitSet();
+
+  /** The prefixes of the series that it has loaded. */
+  private final Set<String> earlierSeries = new HashSet<>();
+
+  /** By shard, while that loads: the home that this node had for the job's last run. */
+  private final Int2ObjectMap<Home> predecessors = new Int2ObjectOpenHashMap<>();
 
   /** The position of the file that takes new entries, or -1. */
   private int growing = -1;
@@ -113,13 +123,47 @@ final class Home {
     return count == 0 ? completedFuture(null) : uploads.get(count - 1);
   }
 
-  /** A grant that a release has overtaken is ignored. */
-  void take(Messages.Own grant) {
+  /**
+   * Whether a call whose shard is still loading is known to be new, and so may be bought already.
+   * Its outcome waits for the load all the same, so a mistake could cost only that request.
+   */
+  boolean willLack(OutcomeKey key) {
+    return predecessors.get(key.shard()) instanceof Home before
+        && before.loadOf(key.shard()) instanceof CompletableFuture<Void> load
+        && load.state() == Future.State.SUCCESS
+        && before.index.get(key) == null;
+  }
+
+  /** Whether it wrote one of these series and has loaded the rest, so that they hold no news. */
+  private boolean knows(List<OutcomeSeries> all) {
+    List<String> unread =
+        all.stream()
+            .map(OutcomeSeries::prefix)
+            .filter(prefix -> !earlierSeries.contains(prefix))
+            .toList();
+    return unread.equals(List.of(id.prefix()));
+  }
+
+  /**
+   * A grant that a release has overtaken is ignored.
+   *
+   * @param neighbours all of this node's homes
+   */
+  void take(Messages.Own grant, Stream<Home> neighbours) {
     BitSet added = BitSet.valueOf(grant.shards());
     loads.keySet().intStream().forEach(added::clear);
     if (grant.version() >= releasedInVersion && !added.isEmpty()) {
       CompletableFuture<Void> load = load(grant.earlier(), added);
       added.stream().forEach(shard -> loads.put(shard, load));
+      if (!load.isDone()) {
+        neighbours
+            .filter(other -> other != this && other.id.run() == id.run())
+            .filter(other -> other.knows(grant.earlier()))
+            .findAny()
+            .ifPresent(before -> added.stream().forEach(shard -> predecessors.put(shard, before)));
+        load.whenComplete((_, _) -> added.stream().forEach(predecessors::remove));
+      }
+      grant.earlier().forEach(series -> earlierSeries.add(series.prefix()));
     }
   }
 

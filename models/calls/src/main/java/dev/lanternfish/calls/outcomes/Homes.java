@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * A worker's part in all statements' tables of outcomes. It keeps them until their coordinator says
@@ -68,7 +69,7 @@ public final class Homes {
   private OutcomeTable table(Messages.TableId id) {
     OfCoordinator owner = of(id.coordinator());
     return owner.tables.computeIfAbsent(
-        id, _ -> new OutcomeTable(id, owner.life, services, owner::home));
+        id, _ -> new OutcomeTable(id, owner.life, services, owner::take));
   }
 
   private CompletableFuture<Messages.Saved> save(Messages.Save request) {
@@ -90,15 +91,16 @@ public final class Homes {
   }
 
   private void completeIfVacant(CompletableFuture<Void> done) {
-    boolean vacant =
-        byCoordinator.values().stream()
-            .flatMap(each -> each.homes.values().stream())
-            .allMatch(Home::isVacant);
+    boolean vacant = allHomes().allMatch(Home::isVacant);
     // The pause also lets the reply to the last hand-over leave.
     services
         .loop()
         .schedule(
             vacant ? () -> done.complete(null) : () -> completeIfVacant(done), DRAIN_CHECK_EVERY);
+  }
+
+  private Stream<Home> allHomes() {
+    return byCoordinator.values().stream().flatMap(each -> each.homes.values().stream());
   }
 
   public boolean isEmpty() {
@@ -118,6 +120,12 @@ public final class Homes {
 
     Home home(Messages.HomeId id) {
       return homes.computeIfAbsent(id.id(), _ -> new Home(id, services.resources()));
+    }
+
+    Home take(Messages.Own grant) {
+      Home home = home(grant.home());
+      home.take(grant, allHomes());
+      return home;
     }
 
     void sweep() {

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.outcomes;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
@@ -38,7 +39,10 @@ public final class OutcomeTable implements Flusher.Flushable {
   private final Messages.TableId id;
   private final long life;
   private final HomeServices services;
-  private final Function<Messages.HomeId, Home> homes;
+
+  /** Gives a grant to its home, and returns that. */
+  private final Function<Messages.Own, Home> homes;
+
   private final Map<Integer, Peer> otherHomes = new HashMap<>();
   private final ListMultimap<Peer, Pending> unsent = ArrayListMultimap.create();
   private List<Pending> homeless = new ArrayList<>();
@@ -54,10 +58,7 @@ public final class OutcomeTable implements Flusher.Flushable {
   private @Nullable CompletionException ended;
 
   OutcomeTable(
-      Messages.TableId id,
-      long life,
-      HomeServices services,
-      Function<Messages.HomeId, Home> homes) {
+      Messages.TableId id, long life, HomeServices services, Function<Messages.Own, Home> homes) {
     this.id = id;
     this.life = life;
     this.services = services;
@@ -126,8 +127,11 @@ public final class OutcomeTable implements Flusher.Flushable {
       return failedFuture(ended);
     }
     if (home != null && home.loadOf(offer.key().shard()) instanceof CompletableFuture<Void> load) {
-      return load.state() == Future.State.SUCCESS
-          ? home.enter(offer)
+      if (load.state() == Future.State.SUCCESS) {
+        return home.enter(offer);
+      }
+      return offer.outcome() == null && home.willLack(offer.key())
+          ? completedFuture(null)
           : load.thenCompose(_ -> offer(offer));
     }
     var pending = new Pending(offer, new CompletableFuture<>());
@@ -223,8 +227,7 @@ public final class OutcomeTable implements Flusher.Flushable {
       return;
     }
     if (grant.own() instanceof Messages.Own own) {
-      home = homes.apply(own.home());
-      home.take(own);
+      home = homes.apply(own);
       otherHomes.keySet().removeIf(BitSet.valueOf(own.shards())::get);
     }
     for (Messages.Elsewhere other : grant.others()) {

@@ -18,6 +18,7 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -164,6 +165,30 @@ class OneOutcomeTest extends Simulated {
     world.network.lost = Set.of();
 
     assertThat(answered(job).outcomes).isEqualTo(job.kept);
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"ON", "OFF"})
+  void afterATakeoverOnlyNewCallsAreBoughtWhileTheTableLoads(Cache cache) {
+    gateway.neverRepeats = true;
+    Run job = answered(world.job(TEXTS).with(run -> run.cache = cache).keptOpen());
+    world.time.await(job.save());
+    world.query(TEXTS).with(run -> run.cache = Cache.OFF).finish();
+    int before = gateway.arrivals.size();
+    world.storeNanos = Timeline.nanos(2.5);
+    world.network.lost = Set.of("outcomes.ended");
+
+    job.takeOver();
+    List<String> fresh = rows("fresh", 50);
+    var answers = job.askOn(world.coordinator, fresh);
+    world.time.run(2);
+
+    assertThat(gateway.arrivals).hasSize(before + fresh.size());
+    assertThat(answers).isNotDone();
+    assertThat(job.answered).isZero();
+    assertThat(answered(job).outcomes).isEqualTo(job.kept);
+    assertThat(world.time.await(answers)).allMatch(Answer.Value.class::isInstance);
+    assertThat(gateway.arrivals).hasSize(before + fresh.size());
   }
 
   @Test

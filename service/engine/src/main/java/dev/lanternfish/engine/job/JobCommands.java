@@ -64,9 +64,7 @@ public final class JobCommands {
     var schedules = new ScheduleCommands(scope, edit -> commit(name, edit));
     return switch (statement) {
       case JobStatement.SubmitJob submit when submit.schedule() instanceof String cron -> {
-        // The user's deadline runs while the statement is checked too.
-    Instant arrived = Instant.now();
-    scope.caller().requireCommitted("submitting a job");
+        scope.caller().requireCommitted("submitting a job");
         JobDefinition wanted = JobDefinition.of(scope, submit);
         try (var trial = scope.services().begin()) {
           schedules.create(name, cron, wanted, trial);
@@ -88,6 +86,8 @@ public final class JobCommands {
   }
 
   private Result submit(String name, JobStatement.SubmitJob statement) {
+    // A deadline runs while the statement is checked too.
+    Instant arrived = Instant.now();
     scope.caller().requireCommitted("submitting a job");
     JobDefinition wanted = JobDefinition.of(scope, statement);
     if (isSubmitted(withJob(store.snapshot(), name), name, wanted)) {
@@ -101,8 +101,7 @@ public final class JobCommands {
     }
     try (var trial = new JobTrial(scope.services())) {
       JobDefinition definition = start(name, wanted, scope.user(), trial);
-      var job =
-          JobEntry.submitted(name, scope.user(), self(), arrived).dueIn(wanted.deadline());
+      var job = JobEntry.submitted(name, scope.user(), self(), arrived).dueIn(wanted.deadline());
       commit(
           name,
           catalog -> {
