@@ -113,18 +113,22 @@ class HandoverTest extends Scenario {
     assertThat(lost("12 kills in 120 s", 120, 1000)).isLessThan(16);
   }
 
-  @Test
-  void newWorkersTakeShardsOnlyWhenWarmAndOneAtATime() {
-    ownerCount = new OwnerCount(500);
-    start(perSecond(15_000), 1, 80);
-    List<Machine> later = workers().subList(20, 80);
+  /** The second has the default count of owners. */
+  @ParameterizedTest
+  @CsvSource({"15000, 500, 20, 30", "20000, , 6, 10"})
+  void newWorkersTakeShardsOnlyWhenWarmAndOneAtATime(long quota, Long requestsPerOwner, int atFirst, int atLast) {
+    if (requestsPerOwner != null) {
+      ownerCount = new OwnerCount(requestsPerOwner);
+    }
+    start(perSecond(quota), 1, 80);
+    List<Machine> later = workers().subList(atFirst, 80);
     later.forEach(worker -> worker.kill(false));
     // A rest, after which no owner stands in for those.
     workers().forEach(worker -> worker.idleUntil = in(8));
     rate(15);
     later.forEach(Machine::start);
     rate(4);
-    assertThat(owners()).hasSize(20);
+    assertThat(owners()).hasSize(atFirst);
     List<Machine> first = owners();
     double sent = 0;
     for (int second = 0; second < 30; second++) {
@@ -132,9 +136,9 @@ class HandoverTest extends Scenario {
       sent += rate(1);
       assertThat(owners()).filteredOn(owner -> !before.contains(owner)).hasSizeLessThan(2);
     }
-    double lost = 30 - sent / 15_000 / 0.992;
-    System.out.printf("from 20 workers to 80: %.1f s lost%n", lost);
-    assertThat(owners()).hasSize(30).containsAll(first);
+    double lost = 30 - sent / quota / 0.992;
+    System.out.printf("from %d workers to 80: %.1f s lost%n", atFirst, lost);
+    assertThat(owners()).hasSize(atLast).containsAll(first);
     assertThat(lost).isLessThan(1);
   }
 

@@ -10,7 +10,6 @@ import java.util.BitSet;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 
 /**
  * Chooses the files of a namespace that are merged next, and the ranges of shards that a merge
@@ -80,13 +79,18 @@ record CompactionPolicy(int leastSegments, Duration patience) {
         .orElse(List.of());
   }
 
+  /** Whether the segments are far more, or older, than merges leave them. */
+  boolean areOverdue(List<AnswerFile> segments, long nowMillis) {
+    return segments.size() > 2 * leastSegments
+        || segments.stream()
+            .anyMatch(file -> nowMillis - file.name().createdAtMillis() > patience.toMillis());
+  }
+
   private boolean areDue(List<AnswerFile> segments, long nowMillis) {
-    LongSummaryStatistics ages =
+    boolean quiet =
         segments.stream()
-            .mapToLong(file -> nowMillis - file.name().createdAtMillis())
-            .summaryStatistics();
-    boolean quiet = ages.getMin() > QUIET.toMillis();
-    return ages.getMax() > patience.toMillis()
+            .allMatch(file -> nowMillis - file.name().createdAtMillis() > QUIET.toMillis());
+    return areOverdue(segments, nowMillis)
         || segments.size() >= (quiet ? Math.ceilDiv(leastSegments, 2) : leastSegments);
   }
 

@@ -122,7 +122,16 @@ final class Compactor {
     }
     if (manifests.isWriterOf(namespace)) {
       writer.holdOffice();
-      writer.versions.lastSeen().ifPresent(manifest -> handOut(namespace, writer, manifest));
+      // After a start, owners are reading these files. A merge would read them a second time, and
+      // send the owners to its run for a third. So it waits until answers are added again.
+      writer
+          .versions
+          .lastSeen()
+          .filter(
+              manifest ->
+                  writer.hasHadRound()
+                      || policy.areOverdue(manifest.segments(), System.currentTimeMillis()))
+          .ifPresent(manifest -> handOut(namespace, writer, manifest));
     } else {
       writer.leaveOffice();
       // A writer that is cut off from the store leaves its deputy to enter every segment.

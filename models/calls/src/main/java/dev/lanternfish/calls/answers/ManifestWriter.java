@@ -83,6 +83,7 @@ final class ManifestWriter {
   private boolean running;
   private boolean wasAway;
   private volatile boolean mayLag;
+  private volatile boolean hasHadRound;
   private volatile long roundBeganNanos = System.nanoTime() - GRACE.toNanos();
   private volatile long nextSweepNanos = System.nanoTime();
   private Set<String> reportedMissing = Set.of();
@@ -168,7 +169,13 @@ final class ManifestWriter {
     return System.nanoTime() - roundBeganNanos < STILL_NEWEST.toNanos();
   }
 
+  /** Whether any worker has given it a change. */
+  boolean hasHadRound() {
+    return hasHadRound;
+  }
+
   private void write(List<Waiting> group) {
+    hasHadRound = true;
     boolean follows = isBusy();
     roundBeganNanos = System.nanoTime();
     long since = versions.lastSeen().map(Manifest::removals).orElse(Manifest.SINCE_UNKNOWN);

@@ -20,8 +20,8 @@ import java.util.stream.Stream;
  * magic number come {@link Records}: a directory, each shard's fingerprints, and the answers. The
  * directory has each shard's offset and the end's, first for answers and then for fingerprints.
  *
- * <p>Version 3 has several buyers' answers, and keeps each one's shards together. A second record
- * of its directory gives the shards' order. Version 1 has only the bare offsets of the answers, and
+ * <p>Version 3 has several buyers' answers, and keeps each one's shards together. Every owner reads
+ * its directory, so that has only the shards with answers, and ends with their order. Version 1 has only the bare offsets of the answers, and
  * the answers.
  */
 final class Segment {
@@ -31,7 +31,9 @@ final class Segment {
   /** No flipped bit turns it into another version, which would be read in the wrong order. */
   static final int VERSION_3 = 0x4C4641FC;
 
-  static final int ORDER_BYTES = Records.HEADER_BYTES + ShardAssignment.SHARDS * Short.BYTES;
+  /** What each shard takes in the directory of version 3. */
+  static final int SLOT_BYTES = 2 * Integer.BYTES + Short.BYTES;
+
   static final int OFFSETS = ShardAssignment.SHARDS + 1;
   static final int HEAD_BYTES = Integer.BYTES + Records.HEADER_BYTES + 2 * OFFSETS * Integer.BYTES;
 
@@ -124,19 +126,20 @@ final class Segment {
     return all;
   }
 
+  /** The bytes up to the end of the directory, in version 3. */
+  static int pooledHeadBytes(int shards) {
+    return Integer.BYTES + Records.HEADER_BYTES + 2 * Integer.BYTES + shards * SLOT_BYTES;
+  }
+
   static byte[] encode(List<Entry> entries) {
     return encodeGroups(List.of(entries));
   }
 
   static byte[] encodeGroups(List<List<Entry>> byBuyer) {
     boolean ordered = byBuyer.size() > 1;
-    int headBytes = HEAD_BYTES + (ordered ? ORDER_BYTES : 0);
-    Stream<BitSet> groups = ordered ? byBuyer.stream().map(Entry::shardsOf) : Stream.of();
-    int[] order =
-        Stream.concat(groups, Stream.of(allShards()))
-            .flatMapToInt(BitSet::stream)
-            .distinct()
-            .toArray();
+    Stream<BitSet> groups = ordered ? byBuyer.stream().map(Entry::shardsOf) : Stream.of(allShards());
+    int[] order = groups.flatMapToInt(BitSet::stream).distinct().toArray();
+    int headBytes = ordered ? pooledHeadBytes(order.length) : HEAD_BYTES;
     List<Entry> entries = byBuyer.stream().flatMap(List::stream).toList();
     List<List<Entry>> shards =
         Stream.<List<Entry>>generate(ArrayList::new).limit(ShardAssignment.SHARDS).toList();
@@ -146,14 +149,15 @@ final class Segment {
             + (long) entries.size() * Fingerprint.BYTES;
     ByteBuffer out =
         ByteBuffer.allocate(Math.toIntExact(headBytes + indexBytes + Entry.size(entries)));
-    int[] offsets = new int[2 * OFFSETS];
+    int ends = order.length + 1;
+    int[] offsets = new int[2 * ends];
 
     out.position(headBytes);
     for (int slot = 0; slot < order.length; slot++) {
-      offsets[OFFSETS + slot] = out.position();
+      offsets[ends + slot] = out.position();
       writeFingerprints(shards.get(order[slot]), out);
     }
-    offsets[OFFSETS + order.length] = out.position();
+    offsets[ends + order.length] = out.position();
     for (int slot = 0; slot < order.length; slot++) {
       offsets[slot] = out.position();
       shards.get(order[slot]).forEach(entry -> out.put(entry.bytes()));
@@ -161,13 +165,11 @@ final class Segment {
     offsets[order.length] = out.position();
 
     out.putInt(0, ordered ? VERSION_3 : VERSION_2).position(Integer.BYTES + Records.HEADER_BYTES);
-    out.asIntBuffer().put(offsets);
-    Records.seal(out.position(HEAD_BYTES), Integer.BYTES, Records.Kind.DIRECTORY);
+    Arrays.stream(offsets).forEach(out::putInt);
     if (ordered) {
-      out.position(HEAD_BYTES + Records.HEADER_BYTES);
       Arrays.stream(order).forEach(shard -> out.putShort((short) shard));
-      Records.seal(out, HEAD_BYTES, Records.Kind.DIRECTORY);
     }
+    Records.seal(out, Integer.BYTES, Records.Kind.DIRECTORY);
     return out.array();
   }
 

@@ -48,8 +48,11 @@ final class SegmentLoader implements NamespaceGate.Loader {
 
   private static final long MOST_REMEMBERED = 1 << 20;
 
-  /** Each fingerprint's bits and time, packed, since many reads wait at once. */
-  private record Read(Segment.Name segment, ImmutableLongArray pairs) {}
+  /**
+   * @param pairs each fingerprint's bits and time, packed, since many reads wait at once
+   * @param answers their answers if those are few, so that no look-up reads the segment again
+   */
+  private record Read(Segment.Name segment, ImmutableLongArray pairs, List<Entry> answers) {}
 
   private final ObjectStore store;
   private final LocalAnswers local;
@@ -268,17 +271,14 @@ final class SegmentLoader implements NamespaceGate.Loader {
       return Optional.empty();
     }
     try {
-      var pairs = ImmutableLongArray.builder();
       BitSet wanted = missing(shards, index.taken(namespace, segment.name()));
-      Consumer<List<Fingerprint>> pack =
-          some -> some.forEach(each -> pairs.add(each.bits()).add(each.storedAtMillis()));
-      boolean whole =
-          segment.read(store, file -> new SegmentReader(store, file).fingerprints(wanted, pack));
-      if (!whole && segment.name().replaces()) {
+      Optional<Read> read =
+          segment.read(store, file -> read(new SegmentReader(store, file, wanted), segment, wanted));
+      if (read.isEmpty()) {
         throw StoreException.damaged(store.uri(segment.key()), null);
       }
       unreadReplacements.remove(segment.name());
-      return Optional.of(new Read(segment.name(), pairs.build().trimmed()));
+      return read;
     } catch (RuntimeException e) {
       lastFailure = String.valueOf(e.getMessage());
       if (SqlException.from(e).state() == SqlState.DATA_CORRUPTED) {
@@ -291,6 +291,21 @@ final class SegmentLoader implements NamespaceGate.Loader {
       }
       return Optional.empty();
     }
+  }
+
+  /** Empty if damage may have cost a replacement. */
+  private static Optional<Read> read(SegmentReader reader, AnswerFile segment, BitSet wanted) {
+    var pairs = ImmutableLongArray.builder();
+    Consumer<List<Fingerprint>> pack =
+        some -> some.forEach(each -> pairs.add(each.bits()).add(each.storedAtMillis()));
+    Optional<List<Entry>> answers = reader.entriesIfFew(wanted);
+    if (answers.isPresent()) {
+      pack.accept(Lists.transform(answers.get(), Fingerprint::of));
+    } else if (!reader.fingerprints(wanted, pack) && segment.name().replaces()) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new Read(segment.name(), pairs.build().trimmed(), answers.orElse(List.of())));
   }
 
   private SqlException doubt(AnswerFile segment, SqlException cause) {
@@ -311,6 +326,7 @@ final class SegmentLoader implements NamespaceGate.Loader {
       fingerprints.add(new Fingerprint(read.pairs().get(i), read.pairs().get(i + 1)));
     }
     local.add(namespace, read.segment(), fingerprints);
+    local.restore(namespace, read.segment().series(), read.answers());
     index.noteTaken(namespace, read.segment(), shards, generation);
     segmentsLeft.decrementAndGet();
   }

@@ -2,7 +2,6 @@ package dev.lanternfish.calls.answers;
 
 import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
-import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.nio.ByteBuffer;
@@ -10,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -32,7 +32,7 @@ final class SegmentReader {
   private final ObjectStore store;
   private final ObjectStore.Listed file;
 
-  /** The directory, or all of a file so small that a second request would cost more. */
+  /** The directory, or all of a small file that is mostly wanted. */
   private final byte[] head;
 
   /** Each is empty if the file has no such offsets, or they are damaged. */
@@ -43,33 +43,61 @@ final class SegmentReader {
   /** The shard that each of those offsets belongs to. */
   private final int[] order;
 
+  /** For a reader of any shards. */
   SegmentReader(ObjectStore store, ObjectStore.Listed file) {
+    this(store, file, Segment.allShards());
+  }
+
+  /** For an owner of these shards, which leaves the other owners' shares unread. */
+  SegmentReader(ObjectStore store, ObjectStore.Listed file, BitSet wanted) {
     this.store = store;
     this.file = file;
-    int headBytes = Segment.HEAD_BYTES + Segment.ORDER_BYTES;
-    head = fetch(new Range(0, file.size() <= BRIDGED_BYTES ? (int) file.size() : headBytes));
-    int version = head.length < Integer.BYTES ? 0 : ByteBuffer.wrap(head).getInt();
-    boolean hasOrder = version == Segment.VERSION_3 && isDirectory(Segment.HEAD_BYTES, headBytes);
-    boolean hasDirectory =
-        (hasOrder || version == Segment.VERSION_2)
-            && isDirectory(Integer.BYTES, Segment.HEAD_BYTES);
-    int shards = Segment.HEAD_BYTES + Records.HEADER_BYTES;
-    order = new int[ShardAssignment.SHARDS];
-    Arrays.setAll(
-        order,
-        slot -> hasOrder ? ByteBuffer.wrap(head).getShort(shards + slot * Short.BYTES) : slot);
+    head = fetchHead(wanted);
+    int version = versionOf(head);
     int body = Integer.BYTES + Records.HEADER_BYTES;
+    int end = head.length < body ? 0 : body + ByteBuffer.wrap(head).getInt(Integer.BYTES);
+    boolean hasDirectory =
+        (version == Segment.VERSION_2 || version == Segment.VERSION_3)
+            && end > body
+            && end <= head.length
+            && Records.is(Records.Kind.DIRECTORY, Arrays.copyOfRange(head, Integer.BYTES, end));
+    if (hasDirectory && version == Segment.VERSION_3) {
+      order = new int[(end - Segment.pooledHeadBytes(0)) / Segment.SLOT_BYTES];
+      ByteBuffer shards = ByteBuffer.wrap(head).position(end - order.length * Short.BYTES);
+      Arrays.setAll(order, _ -> shards.getShort());
+    } else {
+      order = Segment.allShards().stream().toArray();
+    }
     if (hasDirectory) {
       answerOffsets = offsets(body);
-      fingerprintOffsets = offsets(body + Segment.OFFSETS * Integer.BYTES);
+      fingerprintOffsets = offsets(body + (order.length + 1) * Integer.BYTES);
     } else {
       answerOffsets = version == Segment.VERSION_1 ? offsets(Integer.BYTES) : new int[0];
       fingerprintOffsets = new int[0];
     }
   }
 
-  private boolean isDirectory(int from, int to) {
-    return Records.is(Records.Kind.DIRECTORY, Arrays.copyOfRange(head, from, to));
+  private byte[] fetchHead(BitSet wanted) {
+    BitSet held =
+        Segment.Name.parse(file.key())
+            .map(Segment.Name::possibleShards)
+            .orElseGet(Segment::allShards);
+    int pooled = Segment.pooledHeadBytes(held.cardinality());
+    if (file.size() > BRIDGED_BYTES) {
+      return fetch(new Range(0, Math.max(pooled, Segment.HEAD_BYTES)));
+    }
+    if (4 * SegmentLoader.missing(held, wanted).cardinality() > held.cardinality()) {
+      byte[] directory = fetch(new Range(0, (int) Math.min(pooled, file.size())));
+      if (versionOf(directory) == Segment.VERSION_3) {
+        return directory;
+      }
+      // One buyer's shards are not in the order of their next owners, so a range would save little.
+    }
+    return fetch(new Range(0, (int) file.size()));
+  }
+
+  private static int versionOf(byte[] head) {
+    return head.length < Integer.BYTES ? 0 : ByteBuffer.wrap(head).getInt();
   }
 
   private IntStream slotsOf(BitSet shards) {
@@ -105,6 +133,23 @@ final class SegmentReader {
                         .filter(entry -> shards.get(entry.key().shard()))
                         .map(Fingerprint::of)
                         .toList()));
+  }
+
+  /**
+   * The shards' answers, if they are sound and take no more requests than their fingerprints would.
+   */
+  Optional<List<Entry>> entriesIfFew(BitSet shards) {
+    List<Range> ranges = ranges(answerOffsets, shards);
+    List<Entry> found = new ArrayList<>();
+    if (fingerprintOffsets.length == 0
+        || !isWhole()
+        || ranges.size() > 1
+        || !ranges.stream()
+            .allMatch(all -> all.to() - all.from() <= BRIDGED_BYTES && Entry.scan(read(all), found))) {
+      return Optional.empty();
+    }
+    found.removeIf(entry -> !shards.get(entry.shard()));
+    return Optional.of(found);
   }
 
   /**
@@ -163,7 +208,7 @@ final class SegmentReader {
   }
 
   private boolean isWhole() {
-    return answerOffsets.length > 0 && answerOffsets[ShardAssignment.SHARDS] == file.size();
+    return answerOffsets.length > 0 && answerOffsets[order.length] == file.size();
   }
 
   boolean isSound() {
@@ -190,15 +235,15 @@ final class SegmentReader {
 
   /** Offsets are trusted only if they rise and stay within the file. */
   private int[] offsets(int at) {
-    if (head.length < at + Segment.OFFSETS * Integer.BYTES) {
+    if (head.length < at + (order.length + 1) * Integer.BYTES) {
       return new int[0];
     }
-    int[] offsets = new int[Segment.OFFSETS];
+    int[] offsets = new int[order.length + 1];
     ByteBuffer.wrap(head).position(at).asIntBuffer().get(offsets);
     boolean sound =
         offsets[0] > 0
-            && offsets[ShardAssignment.SHARDS] <= file.size()
-            && IntStream.range(0, ShardAssignment.SHARDS)
+            && offsets[order.length] <= file.size()
+            && IntStream.range(0, order.length)
                 .allMatch(i -> offsets[i] <= offsets[i + 1]);
     return sound ? offsets : new int[0];
   }

@@ -80,6 +80,8 @@ class AnswerStoreTest {
         Worker rival = start("b", LARGE_DISK)) {
       assertThat(owner.find(entries)).isEqualTo(entries);
       rival.find(samples.entries(1, 1));
+      // Merges begin once an answer is added.
+      entries.addAll(owner.put(samples.entries(1, 100)));
       eventually(
           () -> {
             assertThat(owner.find(entries)).isEqualTo(entries);
@@ -343,7 +345,8 @@ class AnswerStoreTest {
 
   @Test
   void aLargeStatementWaitsForAStoreThatGivesNothingBackAndASmallOneDoesNot() {
-    List<Entry> entries = stored(samples.entries(100, 100));
+    // They are too many bytes to come with the load.
+    List<Entry> entries = stored(samples.entries(100, 3000));
     try (Worker worker = start("b", LARGE_DISK)) {
       worker.find(samples.entries(1, 1));
       store.refusesReads = true;

@@ -336,6 +336,35 @@ class RunsTest {
     assertThat(named()).hasSize(1).isEqualTo(files());
   }
 
+  @Test
+  void aMonthOfSegmentsLeavesFewFilesAndIsSeldomRewritten() {
+    List<AnswerFile> files = new ArrayList<>();
+    long written = 0;
+    for (int segment = 0; segment < 1500; segment++) {
+      written += addAndMerge(files, 8 << 20);
+      assertThat(files).filteredOn(file -> file.isRun() && file.name().shards().get(0)).hasSizeLessThan(20);
+      most = Math.max(most, files.size());
+    }
+    System.out.println("MONTH " + most + " " + written / (1500.0 * (8 << 20)));
+  }
+  int most;
+
+  /** Adds an imagined segment, and merges all that is then due. Returns the bytes written. */
+  private static long addAndMerge(List<AnswerFile> files, long segmentBytes) {
+    files.add(imagined(CacheNamespace.prefix(NAMESPACE), Segment.allShards(), segmentBytes));
+    long written = 0;
+    for (List<AnswerFile> due; !(due = CompactionPolicy.DEFAULT.choose(files, NOW)).isEmpty(); ) {
+      long bytes = due.stream().mapToLong(AnswerFile::size).sum();
+      files.removeAll(Set.copyOf(due));
+      List<BitSet> ranges = CompactionPolicy.outputs(due);
+      for (BitSet range : ranges) {
+        files.add(imagined(CacheNamespace.runPrefix(NAMESPACE), range, bytes / ranges.size()));
+      }
+      written += bytes;
+    }
+    return written;
+  }
+
   /** 1.2 billion answers of 110 bytes, in segments of one second at 60,000 calls a second. */
   @Test
   void thirtyNightsLeaveASmallManifestAndAreSeldomRewritten() {
@@ -345,17 +374,7 @@ class RunsTest {
     List<AnswerFile> most = List.of();
     long written = 0;
     for (int second = 0; second < segments; second++) {
-      files.add(imagined(CacheNamespace.prefix(NAMESPACE), Segment.allShards(), segmentBytes));
-      for (List<AnswerFile> due; !(due = CompactionPolicy.DEFAULT.choose(files, NOW)).isEmpty(); ) {
-        long bytes = due.stream().mapToLong(AnswerFile::size).sum();
-        files.removeAll(Set.copyOf(due));
-        List<BitSet> ranges = CompactionPolicy.outputs(due);
-        ranges.forEach(
-            range ->
-                files.add(
-                    imagined(CacheNamespace.runPrefix(NAMESPACE), range, bytes / ranges.size())));
-        written += bytes;
-      }
+      written += addAndMerge(files, segmentBytes);
       most = files.size() > most.size() ? List.copyOf(files) : most;
     }
     List<String> removed =

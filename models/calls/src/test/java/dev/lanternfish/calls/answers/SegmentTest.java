@@ -26,12 +26,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class SegmentTest {
@@ -79,16 +81,45 @@ class SegmentTest {
   }
 
   @Test
-  void aSmallSegmentTakesOneReadToIndexAndOneToRestore() {
+  void aSmallSegmentTakesOneReadToIndexAndRestoreAndOneMoreOnceItHasLeftTheDisk() {
     List<Entry> entries = upload(samples.entries(500, 20));
+    List<CallKey> keys = Lists.transform(entries, Entry::key);
     long series = runs.of(NAMESPACE).refresh().segments().getFirst().name().series();
 
     load(second, Segment.allShards());
-    new SeriesReader(store, second, NAMESPACE, runs).read(series, Set.of(entries.getFirst().key()));
+    assertThat(store.reads).hasValue(1);
+    assertThat(second.get(NAMESPACE, keys)).hasOnlyElementsOfType(Found.Here.class);
 
+    second.values.evictIf(_ -> true);
+    new SeriesReader(store, second, NAMESPACE, runs).read(series, Set.of(keys.getFirst()));
     assertThat(store.reads).hasValue(2);
-    assertThat(second.get(NAMESPACE, entries.stream().map(Entry::key).toList()))
-        .hasOnlyElementsOfType(LocalAnswers.Found.Here.class);
+    assertThat(second.get(NAMESPACE, keys)).hasOnlyElementsOfType(Found.Here.class);
+  }
+
+  /** A slow job leaves the same answers in more and smaller segments. */
+  @ParameterizedTest
+  @CsvSource({"1, 3", "4, 3", "15, 3", "60, 3", "15, 8"})
+  void newOwnersTogetherReadLessThanTwiceTheAnswersHoweverThoseAreCut(
+      int seconds, int owners, @TempDir Path folder) throws Exception {
+    List<Entry> entries = samples.entries(7200, 20);
+    Function<List<Entry>, List<List<Entry>>> byOwner =
+        some ->
+            List.copyOf(some.stream().collect(groupingBy(each -> each.shard() % owners)).values());
+    for (List<Entry> bought : Lists.partition(entries, entries.size() / seconds)) {
+      new Pool(NAMESPACE, byOwner.apply(bought)).upload(store);
+    }
+    manifests.enterAll();
+
+    for (List<Entry> own : byOwner.apply(entries)) {
+      try (var local = new LocalAnswers(folder.resolve("" + own.getFirst().shard()), 4 << 20, 1 << 30)) {
+        load(local, Entry.shardsOf(own));
+        assertThat(local.get(NAMESPACE, Lists.transform(own, Entry::key)))
+            .hasOnlyElementsOfType(Found.Here.class);
+      }
+    }
+
+    assertThat(store.bytesRead).hasValueBetween(Entry.size(entries), 2 * Entry.size(entries));
+    assertThat(store.reads).hasValueLessThanOrEqualTo(2 * seconds * owners);
   }
 
   @Test
@@ -159,15 +190,25 @@ class SegmentTest {
   }
 
   @Test
-  void anAnswerIsFoundAfterItsSegmentWasMergedAway() {
+  void anAnswerIsFoundAfterItsSegmentWasMergedAway(@TempDir Path folder) {
     Entry early = upload(samples.entries(1, 100)).getFirst();
     long series = runs.of(NAMESPACE).refresh().segments().getFirst().name().series();
     load(second, Segment.allShards());
+    second.values.evictIf(_ -> true);
+    List<Entry> later = new ArrayList<>();
+    for (int i = 0; i < 250; i++) {
+      later.addAll(upload(samples.entries(2, 100)));
+    }
     manifests.merge(AnswerFile.list(store, ""), NOW, AnswerLifetime.AS_WRITTEN);
 
     assertThat(store.list(CacheNamespace.ROOT)).isEmpty();
     assertThat(new SeriesReader(store, second, NAMESPACE, runs).read(series, Set.of(early.key())))
         .containsOnlyKeys(early.key());
+    try (var ofNewOwner = new RunCache(store, manifests, folder, 1 << 30)) {
+      new SegmentLoader(store, second, ofNewOwner, NAMESPACE).load(Segment.allShards()).join();
+      Set<CallKey> keys = Set.copyOf(Lists.transform(later, Entry::key));
+      assertThat(ofNewOwner.of(NAMESPACE).read(keys, Map.of())).containsOnlyKeys(keys);
+    }
   }
 
   @Test
@@ -293,6 +334,9 @@ class SegmentTest {
     Set<Fingerprint> indexed = new HashSet<>();
     Set<ByteBuffer> read = new HashSet<>();
     new SegmentReader(store, listed).fingerprints(Segment.allShards(), indexed::addAll);
+    new SegmentReader(store, listed)
+        .entriesIfFew(Segment.allShards())
+        .ifPresent(all -> assertThat(all).hasSameSizeAs(entries));
     new SegmentReader(store, listed)
         .entries(
             Segment.allShards(), some -> some.forEach(e -> read.add(ByteBuffer.wrap(e.bytes()))));

@@ -46,14 +46,11 @@ class StoreRequestsTest {
       workers.parallelStream().forEach(worker -> worker.find(worker.own(samples(200))));
       requests.clear();
 
-      long began = System.nanoTime();
       for (int round = 0; round < 3; round++) {
         workers.forEach(worker -> worker.put(worker.own(samples(200))));
         workers.stream().map(Worker::uploaded).toList().forEach(CompletableFuture::join);
       }
-      long rounds = 2 * Duration.ofNanos(System.nanoTime() - began).toSeconds() + 2;
-      assertThat(count("put")).isBetween(3L, rounds);
-      assertThat(count("putIfAbsent")).isBetween(3L, rounds);
+      assertThat(requests.stream().filter(each -> each.method().startsWith("put")).map(Request::sender).distinct()).hasSize(1);
 
       // Each of them loads again after a change of owners.
       store.reads.set(0);
@@ -61,6 +58,36 @@ class StoreRequestsTest {
       assertThat(store.reads).hasValue(0);
     } finally {
       workers.parallelStream().forEach(Worker::close);
+    }
+  }
+
+  @Test
+  void allWhoWaitForARoundShareOneUploadAndOneVersion() {
+    var writer = new ManifestWriter(seenBy("a"), NAMESPACE.id(), new Retirements(store));
+    writer.pool(1, samples(1), true).join();
+    requests.clear();
+
+    List<CompletableFuture<ManifestWriter.Receipt>> receipts;
+    // The next round cannot take its group until this block ends.
+    synchronized (writer) {
+      receipts = IntStream.range(0, 80).mapToObj(n -> writer.pool(n, samples(50), false)).toList();
+    }
+    receipts.forEach(CompletableFuture::join);
+
+    assertThat(count("put")).isOne();
+    assertThat(count("putIfAbsent")).isOne();
+  }
+
+  @Test
+  void aWorkerThatStartsMergesNothingUntilAnswersAreAddedAgain() {
+    List<Entry> stored = samples(20);
+    stored.forEach(entry -> store.addSegment(List.of(entry)));
+    try (Worker worker = start("a")) {
+      assertThat(worker.find(stored)).isEqualTo(stored);
+      await().during(Duration.ofSeconds(2)).atMost(Duration.ofMinutes(1)).until(() -> store.reads.get() == stored.size());
+
+      worker.put(samples(1));
+      await().atMost(Duration.ofMinutes(1)).until(() -> !manifests.read(NAMESPACE.id()).runs().isEmpty());
     }
   }
 

@@ -1,15 +1,19 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.reflect.Reflection;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.StoreException;
+import java.lang.reflect.InvocationTargetException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A store that can refuse writes or reads, and that counts the reads. */
 final class WatchedStore extends InMemoryStore {
   final AtomicInteger reads = new AtomicInteger();
+  final AtomicLong bytesRead = new AtomicLong();
 
   /** So many reads are wrongly told that their file does not exist, as MinIO can do. */
   final AtomicInteger denials = new AtomicInteger();
@@ -68,6 +72,18 @@ final class WatchedStore extends InMemoryStore {
     if (denials.getAndUpdate(left -> Math.max(0, left - 1)) > 0) {
       throw StoreException.missing(uri(key));
     }
-    return super.open(key);
+    Reader reader = super.open(key);
+    return Reflection.newProxy(
+        Reader.class,
+        (_, method, arguments) -> {
+          if (method.getName().equals("readFully")) {
+            bytesRead.addAndGet((int) arguments[3]);
+          }
+          try {
+            return method.invoke(reader, arguments);
+          } catch (InvocationTargetException e) {
+            throw e.getCause();
+          }
+        });
   }
 }

@@ -16,9 +16,11 @@ import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Colleagues;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.AutoClose;
@@ -29,7 +31,10 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class LostCoordinatorTest {
   private final CompletableFuture<Map.Entry<String, byte[]>> onItsWay = new CompletableFuture<>();
+  private final CompletableFuture<Void> released = new CompletableFuture<>();
   private volatile StoreException refusal;
+  private volatile boolean holdsLateEntry;
+  private volatile String sender;
 
   private final InMemoryStore store =
       new InMemoryStore() {
@@ -38,6 +43,14 @@ class LostCoordinatorTest {
           if (Thread.currentThread().getName().equals("doomed")) {
             onItsWay.complete(Map.entry(key, content));
             throw StoreException.refused(SqlState.IO_ERROR, "the writer has died", null);
+          }
+          if (holdsLateEntry
+              && key.startsWith("catalog/log/")
+              && new String(content, UTF_8).contains("late\"")
+              && !onItsWay.isDone()) {
+            sender = Thread.currentThread().getName();
+            onItsWay.complete(Map.entry(key, content));
+            released.join();
           }
           if (refusal instanceof StoreException refused && key.startsWith("catalog/")) {
             throw refused;
@@ -49,7 +62,7 @@ class LostCoordinatorTest {
   @AutoClose private final ScriptedCoordinator first = new ScriptedCoordinator("first", store);
   @AutoClose private final ScriptedCoordinator second = new ScriptedCoordinator("second", store);
 
-  /** As one does that has passed over its leader. CommitSimulationTest loses forwarded commits. */
+  /** As one does that has passed over its leader. */
   private static void writeOwnEntries(ScriptedCoordinator coordinator) {
     coordinator.catalog.join(
         new Colleagues() {
@@ -137,6 +150,56 @@ class LostCoordinatorTest {
           .isFalse();
 
       assertThat(store.putIfAbsent(onItsWay.join().getKey(), onItsWay.join().getValue())).isFalse();
+    }
+  }
+
+  /** Returns the second's commit, once the first has sent an entry for it that the store holds. */
+  private CompletableFuture<Void> forwardAndHold(Runnable commit) {
+    first.lead(second);
+    await().atMost(Duration.ofMinutes(1)).until(second::followsALeader);
+    first.run("DROP SCHEMA IF EXISTS absent");
+    holdsLateEntry = true;
+    var forwarded = CompletableFuture.runAsync(commit, Thread.ofVirtual().name("origin")::start);
+    onItsWay.join();
+    assertThat(sender).as("the thread that sent the entry").isNotEqualTo("origin");
+    return forwarded;
+  }
+
+  @Test
+  void aStatementDoesNotMissTheCommitThatItHadForwarded() {
+    try {
+      var _ = forwardAndHold(() -> second.run("CREATE VIEW late AS SELECT 1"));
+      second.stopAnswering();
+
+      var statement = new FutureTask<>(() -> first.run("PREPARE p AS TABLE late"), null);
+      Thread thread = Thread.ofPlatform().start(statement);
+      await().atMost(Duration.ofMinutes(1)).until(() -> statement.isDone() || isSettling(thread));
+      released.complete(null);
+
+      assertThat(statement).succeedsWithin(Duration.ofMinutes(1));
+    } finally {
+      released.complete(null);
+    }
+  }
+
+  private static boolean isSettling(Thread thread) {
+    return Arrays.stream(thread.getStackTrace())
+        .anyMatch(frame -> frame.getMethodName().equals("settleAfter"));
+  }
+
+  @Test
+  void aCommitThatWasForwardedToItLandsOnceThoughItsEntryIsStillOnItsWay() {
+    try {
+      var forwarded = forwardAndHold(() -> second.run("CREATE SCHEMA late"));
+      first.stopAnswering();
+
+      // A second landing would fail, since the schema would exist.
+      assertThat(forwarded).succeedsWithin(Duration.ofMinutes(1));
+      assertThat(store.putIfAbsent(onItsWay.join().getKey(), onItsWay.join().getValue())).isFalse();
+      assertThat(new CatalogView(second.catalog.snapshot()).contains(Keyspace.SCHEMAS, "late"))
+          .isTrue();
+    } finally {
+      released.complete(null);
     }
   }
 

@@ -167,6 +167,10 @@ public final class ScriptedCoordinator implements AutoCloseable {
     await().atMost(Duration.ofMinutes(1)).until(() -> cluster.membership().members().size() == 2);
   }
 
+  boolean followsALeader() {
+    return seesAnother() && cluster.membership().leader().isPresent();
+  }
+
   boolean seesAnother() {
     return cluster.membership().members().size() > 1;
   }

@@ -47,7 +47,8 @@ final class CommitSimulation {
           case "late-member" -> simulation.lateMember();
           case "late-reader" -> simulation.lateReader();
           case "late-entry" -> simulation.lateEntry();
-          case "locks" -> simulation.locks();
+          case "locks" -> simulation.locks(30);
+          case "crowd" -> simulation.locks(330);
           case "cut" -> simulation.cut();
           case "leader" -> simulation.lostLeader();
           default -> throw new IllegalArgumentException(arguments[0]);
@@ -301,7 +302,7 @@ final class CommitSimulation {
    * Crowds read a store that locks keys, beside a few writers. The leader then falls silent, and
    * for a while each read must settle the next number.
    */
-  private void locks() {
+  private void locks(int readersOfEach) {
     List<Node> nodes = List.copyOf(startQuietly());
     cluster.store.locksKeys = true;
     List<Long> reads = new ArrayList<>();
@@ -311,7 +312,7 @@ final class CommitSimulation {
       Catalog catalog = node.catalog();
       Supplier<CatalogSnapshot> read =
           () -> settling.get() ? catalog.settleAfter(catalog.snapshot()) : catalog.snapshot();
-      for (int i = 0; i < 30; i++) {
+      for (int i = 0; i < readersOfEach; i++) {
         repeat(node, reads, () -> history.read(read));
       }
       for (int way = 0; way < CommitHistory.WAYS; way++) {
@@ -331,6 +332,7 @@ final class CommitSimulation {
       System.out.printf(
           "%d in %s ms%n",
           times.size(), Quantiles.percentiles().indexes(50, 99, 100).compute(times));
+      assertThat(Collections.max(times)).as("the longest wait in ms").isLessThan(10_000);
     }
   }
 

@@ -44,6 +44,12 @@ class CommitSimulationTest {
     simulate("locks", 2);
   }
 
+  /** If each of them settles by itself, they queue for a minute (Z5511). */
+  @Test
+  void aThousandReadersDoNotQueueToSettleWhenTheLeaderDies() throws Exception {
+    simulate("crowd", 1);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"pruned", "late-head", "late-entry", "late-member", "late-reader"})
   void aCoincidenceThatSeedsRarelyReachFoolsNobody(String scenario) throws Exception {
