@@ -6,6 +6,7 @@ import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.Storage;
+import dev.lanternfish.tables.ReadSet;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Tables;
@@ -192,9 +193,9 @@ public final class SqlTransaction implements AutoCloseable {
     return staged.latest(name);
   }
 
-  /** See {@link Transaction#hold}. */
+  /** See {@link ReadSet#hold}. */
   public Tables.Hold holdFiles() {
-    return staged.hold();
+    return staged.reads().hold();
   }
 
   /** Something about a table, for a list of all tables, which a damaged one must not break. */
@@ -232,27 +233,27 @@ public final class SqlTransaction implements AutoCloseable {
     return readBuiltInTables;
   }
 
-  /** See {@link Transaction#continueJobOf}. */
+  /** See {@link ReadSet#continueJobOf}. */
   public void continueJobOf(long version) {
-    staged.continueJobOf(version);
+    staged.reads().continueJobOf(version);
   }
 
-  /** See {@link Transaction#bookmark}. */
+  /** See {@link ReadSet#bookmark}. */
   public void bookmark(Predicate<String> keys) {
-    staged.bookmark(keys);
+    staged.reads().bookmark(keys);
   }
 
-  /** See {@link Transaction#pin}. */
+  /** See {@link ReadSet#pin}. */
   public Change pin(String job) {
     if (earlier != null) {
-      staged.pinPastOf(earlier.staged);
+      staged.reads().addPastOf(earlier.staged.reads());
     }
-    return staged.pin(job);
+    return staged.reads().pin(job);
   }
 
-  /** See {@link Transaction#addPastToPin}. */
+  /** See {@link ReadSet#addPastToPin}. */
   public Change addPastToPin(String job, CatalogSnapshot catalog) {
-    return staged.addPastToPin(job, catalog);
+    return staged.reads().addPastToPin(job, catalog);
   }
 
   /** The way to stage changes to tables. */

@@ -13,7 +13,7 @@ import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The versions of tables that a transaction has read, whose files the collector must keep. */
-final class ReadSet {
+public final class ReadSet {
   private final Tables tables;
   private final FileNames names;
   private final Set<String> foldersUsed = new TreeSet<>();
@@ -35,7 +35,8 @@ final class ReadSet {
     }
   }
 
-  void continueJobOf(long version) {
+  /** Lets it read the past that its job has pinned on an earlier snapshot. */
+  public void continueJobOf(long version) {
     jobVersions.add(version);
   }
 
@@ -74,19 +75,23 @@ final class ReadSet {
     tables.reach(this, names.catalogVersion());
   }
 
-  void addPastOf(ReadSet other) {
+  /** Adds to its {@link #pin} the versions that another has read apart from its snapshot. */
+  public void addPastOf(ReadSet other) {
     held.addAll(other.held);
   }
 
-  Tables.Hold hold() {
+  /** Keeps the files that have been read so far, even after the transaction is closed. */
+  public Tables.Hold hold() {
     return tables.hold(oldestRead);
   }
 
-  void bookmark(Predicate<String> keys) {
+  /** Stores some keys of the snapshot for a job, whose {@link #pin} then names them. */
+  public void bookmark(Predicate<String> keys) {
     bookmark = tables.catalog().bookmark(names.catalogVersion(), keys);
   }
 
-  Change pin(String holder) {
+  /** Once committed, keeps the versions of the tables that were looked up so far, for a job. */
+  public Change pin(String holder) {
     return Change.NONE.put(
         Retention.JOB_PINS + holder,
         new Retention.Pin(
@@ -97,7 +102,8 @@ final class ReadSet {
     return foldersUsed.contains(table.folder());
   }
 
-  Change addPastToPin(String holder, CatalogSnapshot catalog) {
+  /** Adds to a holder's pin, if it has one, the versions that were read apart from the snapshot. */
+  public Change addPastToPin(String holder, CatalogSnapshot catalog) {
     String key = Retention.JOB_PINS + holder;
     return catalog
         .get(key, Retention.Pin.class)

@@ -133,7 +133,7 @@ public final class Tables {
     return ListedColumns.addMissing(catalog, storage.metadata());
   }
 
-  /** Undoes {@link Transaction#pin}. */
+  /** Undoes {@link ReadSet#pin}. */
   public static Change unpin(String holder) {
     return Change.NONE.delete(Retention.JOB_PINS + holder);
   }

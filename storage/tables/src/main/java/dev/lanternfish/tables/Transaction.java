@@ -165,34 +165,9 @@ public final class Transaction implements AutoCloseable {
         .map(entry -> new Table(entry, storage.metadata(), names));
   }
 
-  /** Adds to its {@link #pin} the versions that another has read apart from its snapshot. */
-  public void pinPastOf(Transaction other) {
-    reads.addPastOf(other.reads);
-  }
-
-  /** Keeps the files that it has read so far, even after it is closed. */
-  public Tables.Hold hold() {
-    return reads.hold();
-  }
-
-  /** Lets it read the past that its job has pinned on an earlier snapshot. */
-  public void continueJobOf(long version) {
-    reads.continueJobOf(version);
-  }
-
-  /** Stores some keys of the snapshot for a job, whose {@link #pin} then names them. */
-  public void bookmark(Predicate<String> keys) {
-    reads.bookmark(keys);
-  }
-
-  /** Once committed, keeps the versions of the tables that were looked up so far, for a job. */
-  public Change pin(String holder) {
-    return reads.pin(holder);
-  }
-
-  /** Adds to a holder's pin, if it has one, the versions that were read apart from the snapshot. */
-  public Change addPastToPin(String holder, CatalogSnapshot catalog) {
-    return reads.addPastToPin(holder, catalog);
+  /** What it has read, whose files a cursor or a job may keep after it is closed. */
+  public ReadSet reads() {
+    return reads;
   }
 
   public Table create(TableName name, List<TableColumn> columns, Map<String, String> options) {
@@ -202,13 +177,8 @@ public final class Transaction implements AutoCloseable {
       ownFolders.add(folder);
     }
     Table table = createIn(storage.store().uri(folder), name, columns, options);
-    listColumns(table);
+    columnsOf(name).list();
     return table;
-  }
-
-  private void listColumns(Table table) {
-    Change put = ListedColumns.put(table.entry(), table.columns());
-    update(_ -> put);
   }
 
   /**
@@ -332,45 +302,9 @@ public final class Transaction implements AutoCloseable {
     edit(name, Reliance.ROWS, Set.of(), editor::truncate);
   }
 
-  /** Existing rows read NULL in it, so replace all files if it has a default. */
-  public void addColumn(TableName name, TableColumn column) {
-    Table table = existing(name);
-    table.requireNoColumn(column.name());
-    setColumn(name, table.columns().size(), column, column.acceptsAbsence());
-  }
-
-  public void dropColumn(TableName name, String column) {
-    dropIndexOn(existing(name), column);
-    setColumn(name, existing(name).position(column), null, false);
-  }
-
-  /**
-   * Gives a column a new name, default, constraint or type. After a new type all rows read NULL in
-   * it, so replace all files.
-   */
-  public void alterColumn(TableName name, String column, TableColumn changed) {
-    Table table = existing(name);
-    int position = table.position(column);
-    if (!changed.name().equals(column)) {
-      table.requireNoColumn(changed.name());
-    }
-    TableColumn before = table.columns().get(position);
-    if (!before.type().equals(changed.type())) {
-      dropIndexOn(table, column);
-    }
-    boolean fitsAnyRow =
-        before.column().equals(changed.column()) && (before.notNull() || !changed.notNull());
-    setColumn(name, position, changed, fitsAnyRow);
-  }
-
-  /** Existing rows read NULL in each column that has a new name or a new type. */
-  public void setColumns(TableName name, List<TableColumn> columns) {
-    Table table = existing(name);
-    table.columns().stream()
-        .filter(column -> !columns.contains(column))
-        .forEach(column -> dropIndexOn(table, column.name()));
-    edit(name, Reliance.ROWS, Set.of(), metadata -> editor.setColumns(metadata, columns));
-    listColumns(existing(name));
+  /** Adds, drops and alters a table's columns in this transaction. */
+  public ColumnChanges columnsOf(TableName name) {
+    return new ColumnChanges(this, editor, name);
   }
 
   /** Changes nothing, but conflicts with a transaction that changes the table's columns first. */
@@ -558,22 +492,7 @@ public final class Transaction implements AutoCloseable {
     ownFolders.clear();
   }
 
-  private void dropIndexOn(Table table, String column) {
-    int fieldId = table.schema().field(table.position(column)).fieldId();
-    update(catalog -> VectorIndex.dropAll(catalog, table.entry(), field -> field == fieldId));
-  }
-
-  private void setColumn(
-      TableName name, int position, @Nullable TableColumn column, boolean fitsAnyRow) {
-    edit(
-        name,
-        fitsAnyRow ? Reliance.SHAPE : Reliance.ROWS,
-        Set.of(),
-        table -> editor.setColumn(table, position, column));
-    listColumns(existing(name));
-  }
-
-  private void edit(
+  void edit(
       TableName name,
       Reliance reliance,
       Set<String> removed,
@@ -603,7 +522,7 @@ public final class Transaction implements AutoCloseable {
     return entry;
   }
 
-  private Table existing(TableName name) {
+  Table existing(TableName name) {
     return table(name).orElseThrow(() -> missing(name));
   }
 

@@ -148,7 +148,7 @@ class AutomaticMergeTest {
   void whatMustHaveSeenEveryRowCommitsAfterAMerge() {
     user.commit(
         transaction -> {
-          transaction.alterColumn(T, "id", column("key", SqlType.BIGINT));
+          transaction.columnsOf(T).alter("id", column("key", SqlType.BIGINT));
           assertThat(merge()).isTrue();
         });
     assertThat(user.read()).hasSize(12);
@@ -336,7 +336,7 @@ class AutomaticMergeTest {
     user.commit(
         transaction -> {
           delete(transaction, 0, false);
-          transaction.addColumn(T, column("note", SqlType.TEXT));
+          transaction.columnsOf(T).add(column("note", SqlType.TEXT));
           user.insert(transaction, List.of(row(99L, "new")));
           assertThat(merge()).isTrue();
         });

@@ -96,7 +96,7 @@ class BackupTest {
   @Test
   void aRestoredStoreNeedsNothingOfTheOriginalAndOtherEnginesReadIt() throws Exception {
     Instant before = Instant.now();
-    original.commit(transaction -> transaction.addColumn(T, column("note", SqlType.TEXT)));
+    original.commit(transaction -> transaction.columnsOf(T).add(column("note", SqlType.TEXT)));
     Backup.run(store, backup, LAYOUT);
     destroyOriginal();
 
@@ -130,7 +130,7 @@ class BackupTest {
     try (Transaction trial = original.tables.begin()) {
       trial.table(T);
       original.catalog.bookmark(version, _ -> true);
-      original.catalog.commit(_ -> trial.pin("nightly"));
+      original.catalog.commit(_ -> trial.reads().pin("nightly"));
     }
     original.commit(transaction -> transaction.truncate(T));
     original.insert(List.of(row(4L)));
@@ -156,7 +156,7 @@ class BackupTest {
     try (Transaction trial = original.tables.begin()) {
       trial.tableAsOf(T, before);
       original.catalog.bookmark(version, _ -> true);
-      original.catalog.commit(_ -> trial.pin("rescue"));
+      original.catalog.commit(_ -> trial.reads().pin("rescue"));
     }
     Backup.run(store, backup, LAYOUT);
     destroyOriginal();
@@ -175,7 +175,7 @@ class BackupTest {
     try (Transaction trial = original.tables.begin()) {
       trial.table(T);
       original.catalog.bookmark(version, _ -> true);
-      original.catalog.commit(_ -> trial.pin("nightly"));
+      original.catalog.commit(_ -> trial.reads().pin("nightly"));
     }
     original.commit(transaction -> transaction.drop(T));
     return version;
@@ -189,7 +189,7 @@ class BackupTest {
     try (Transaction trial = original.tables.begin()) {
       trial.table(T);
       original.catalog.bookmark(version, _ -> true);
-      original.catalog.commit(_ -> trial.pin("nightly"));
+      original.catalog.commit(_ -> trial.reads().pin("nightly"));
     }
     assertThat(original.merge(true, _ -> true)).isTrue();
 
@@ -754,7 +754,7 @@ class BackupTest {
       try (Transaction trial = original.tables.begin()) {
         trial.table(T);
         original.catalog.bookmark(original.catalog.snapshot().version(), _ -> true);
-        original.catalog.commit(_ -> trial.pin(name));
+        original.catalog.commit(_ -> trial.reads().pin(name));
       }
     }
 

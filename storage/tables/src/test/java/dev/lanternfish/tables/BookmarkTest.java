@@ -53,11 +53,11 @@ class BookmarkTest {
 
   private void submit(String job, Transaction trial, Predicate<String> keys, boolean named) {
     if (named) {
-      trial.bookmark(keys);
+      trial.reads().bookmark(keys);
     } else {
       warehouse.catalog.bookmark(version, keys);
     }
-    warehouse.catalog.commit(_ -> trial.pin(job));
+    warehouse.catalog.commit(_ -> trial.reads().pin(job));
   }
 
   private void assertJobHasItsRow() {

@@ -120,7 +120,7 @@ class CollectorTest {
     try (Transaction trial = one.tables.begin()) {
       trial.table(T);
       one.catalog.bookmark(version, _ -> true);
-      one.catalog.commit(_ -> trial.pin("nightly"));
+      one.catalog.commit(_ -> trial.reads().pin("nightly"));
     }
     other.commit(transaction -> transaction.drop(T));
     runForDays(other);
@@ -173,7 +173,7 @@ class CollectorTest {
       version = trial.catalog().version();
       trial.table(T);
       one.catalog.bookmark(version, _ -> true);
-      one.catalog.commit(_ -> trial.pin("nightly"));
+      one.catalog.commit(_ -> trial.reads().pin("nightly"));
     }
     List<WrittenFile> piece;
     try (Transaction run = one.tables.beginAt(version)) {

@@ -210,7 +210,7 @@ class DerivedFilesTest {
     warehouse.commit(
         transaction -> {
           VectorIndex index = transaction.table(T).orElseThrow().indexes().getFirst();
-          Change pin = transaction.pin("job");
+          Change pin = transaction.reads().pin("job");
           transaction.update(catalog -> pin.and(index.drop(catalog)));
         });
     vacuum();

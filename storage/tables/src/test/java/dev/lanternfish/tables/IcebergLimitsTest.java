@@ -20,15 +20,15 @@ class IcebergLimitsTest {
   void aColumnCannotTakeTheNameOfAPartitionField() {
     warehouse.create(
         "month(at), region", column("at", SqlType.TIMESTAMP), column("region", SqlType.TEXT));
-    warehouse.commit(table -> table.alterColumn(T, "region", column("old_region", SqlType.TEXT)));
+    warehouse.commit(table -> table.columnsOf(T).alter("region", column("old_region", SqlType.TEXT)));
 
     for (String name : List.of("at_month", "region")) {
       assertFails(
-          () -> warehouse.commit(table -> table.addColumn(T, column(name, SqlType.TEXT))),
+          () -> warehouse.commit(table -> table.columnsOf(T).add(column(name, SqlType.TEXT))),
           SqlState.DUPLICATE_COLUMN,
           "partitioning");
     }
-    warehouse.commit(table -> table.alterColumn(T, "old_region", column("region", SqlType.TEXT)));
+    warehouse.commit(table -> table.columnsOf(T).alter("old_region", column("region", SqlType.TEXT)));
   }
 
   @Test

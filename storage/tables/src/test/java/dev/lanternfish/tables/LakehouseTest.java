@@ -59,7 +59,7 @@ class LakehouseTest {
     warehouse.insert(List.of(row(1L, 0L, row("a")), row(2L, TimeUnit.DAYS.toMicros(40), null)));
     warehouse.commit(
         transaction -> {
-          transaction.alterColumn(T, "id", column("key", SqlType.BIGINT));
+          transaction.columnsOf(T).alter("id", column("key", SqlType.BIGINT));
           transaction.create(new TableName("public", "hidden"), COLUMNS, Map.of());
         });
     RestCatalogServer catalog = new RestCatalogServer(warehouse.tables);

@@ -29,7 +29,7 @@ class ManifestIndexTest {
     var random = new Random(1);
     warehouse.create("bucket(id, 8)", column("id", SqlType.BIGINT));
     warehouse.insert(List.of(row(-1L)));
-    warehouse.commit(transaction -> transaction.addColumn(T, column("tag", SqlType.TEXT)));
+    warehouse.commit(transaction -> transaction.columnsOf(T).add(column("tag", SqlType.TEXT)));
     for (long first = 0; first < 3000; first += 30) {
       warehouse.insert(
           LongStream.range(first, first + 30)

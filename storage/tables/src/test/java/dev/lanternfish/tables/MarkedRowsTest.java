@@ -245,7 +245,7 @@ class MarkedRowsTest {
     try (Transaction trial = warehouse.tables.begin()) {
       trial.table(T);
       warehouse.catalog.bookmark(version, _ -> true);
-      warehouse.catalog.commit(_ -> trial.pin("nightly"));
+      warehouse.catalog.commit(_ -> trial.reads().pin("nightly"));
     }
     warehouse.insert(rows(newIds(1)));
     ObjectStore backup = new InMemoryStore();

@@ -103,7 +103,7 @@ class MergedCommitsTest {
       version = trial.catalog().version();
       trial.table(T);
       one.catalog.bookmark(version, _ -> true);
-      one.catalog.commit(_ -> trial.pin("job"));
+      one.catalog.commit(_ -> trial.reads().pin("job"));
     }
     try (Transaction job = one.tables.beginAt(version);
         Transaction older = other.tables.begin()) {

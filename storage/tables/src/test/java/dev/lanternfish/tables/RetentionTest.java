@@ -80,7 +80,7 @@ class RetentionTest {
       long version = trial.catalog().version();
       trial.table(T);
       one.catalog.bookmark(version, _ -> true);
-      one.catalog.commit(_ -> trial.pin("job"));
+      one.catalog.commit(_ -> trial.reads().pin("job"));
       return version;
     }
   }
@@ -296,7 +296,7 @@ class RetentionTest {
       other.insert(List.of(row(2L)));
       later = trial.latest(T).orElseThrow();
       one.catalog.bookmark(version, _ -> true);
-      one.catalog.commit(_ -> trial.pin("job"));
+      one.catalog.commit(_ -> trial.reads().pin("job"));
     }
     one.commit(transaction -> transaction.truncate(T));
     passDays();
@@ -405,7 +405,7 @@ class RetentionTest {
               .toList();
       one.commit(other -> other.append(T, load));
       if (addsColumn) {
-        one.commit(other -> other.addColumn(T, column("note", SqlType.TEXT)));
+        one.commit(other -> other.columnsOf(T).add(column("note", SqlType.TEXT)));
       }
       vacuum.commit();
     }

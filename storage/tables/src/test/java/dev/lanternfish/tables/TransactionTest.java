@@ -41,7 +41,7 @@ class TransactionTest {
   void stagedChangesAreSeenOnlyInsideUntilTheCommit() {
     try (Transaction transaction = one.tables.begin()) {
       one.insert(transaction, List.of(row(2L)));
-      transaction.addColumn(T, column("note", SqlType.TEXT));
+      transaction.columnsOf(T).add(column("note", SqlType.TEXT));
       one.insert(transaction, List.of(row(3L, "c")));
       transaction.update(_ -> Change.NONE.put("job/nightly", "committed"));
 
@@ -61,7 +61,7 @@ class TransactionTest {
         List.of(
             late -> late.insert(List.of(row(2L))),
             late ->
-                late.commit(transaction -> transaction.addColumn(T, column("note", SqlType.TEXT))),
+                late.commit(transaction -> transaction.columnsOf(T).add(column("note", SqlType.TEXT))),
             late -> late.insert(List.of(row(3L, "c"))));
     for (Consumer<Warehouse> change : changes) {
       String key = one.table().source().metadataLocation().substring(store.uri("").length());
@@ -123,7 +123,7 @@ class TransactionTest {
   @Test
   void aNewConstraintLosesToRowsThatItNeverSaw() {
     try (Transaction transaction = one.tables.begin()) {
-      transaction.alterColumn(T, "id", new TableColumn("id", SqlType.BIGINT, true, null));
+      transaction.columnsOf(T).alter("id", new TableColumn("id", SqlType.BIGINT, true, null));
       other.insert(List.of(row((Object) null)));
       assertFails(transaction::commit, SqlState.SERIALIZATION_FAILURE, "concurrent");
     }
@@ -133,14 +133,14 @@ class TransactionTest {
   void aColumnKeepsItsValuesThroughARenameAndLosesThemInADrop() {
     one.commit(
         transaction -> {
-          transaction.alterColumn(T, "id", column("key", SqlType.BIGINT));
-          transaction.addColumn(T, column("id", SqlType.BIGINT));
+          transaction.columnsOf(T).alter("id", column("key", SqlType.BIGINT));
+          transaction.columnsOf(T).add(column("id", SqlType.BIGINT));
         });
     assertThat(other.read()).containsExactly(row(1L, null));
     one.commit(
         transaction -> {
-          transaction.dropColumn(T, "key");
-          transaction.addColumn(T, column("key", SqlType.TEXT));
+          transaction.columnsOf(T).drop("key");
+          transaction.columnsOf(T).add(column("key", SqlType.TEXT));
         });
     assertThat(other.read()).containsExactly(row(null, null));
   }

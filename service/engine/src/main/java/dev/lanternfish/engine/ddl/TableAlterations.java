@@ -186,7 +186,7 @@ public final class TableAlterations {
     scope
         .transaction()
         .changeTables()
-        .addColumn(before.name(), stored(new Queries(scope).binder().settleDefault(column)));
+        .columnsOf(before.name()).add(stored(new Queries(scope).binder().settleDefault(column)));
     if (column.defaultSql() != null || column.notNull()) {
       new TableRewrites(scope).rewriteAll(before, table());
     }
@@ -201,7 +201,7 @@ public final class TableAlterations {
     String name = drop.name();
     int position = position(name);
     // Staged first, so that a concurrent change which has moved the column fails as a conflict.
-    scope.transaction().changeTables().dropColumn(relation.tableName(), name);
+    scope.transaction().changeTables().columnsOf(relation.tableName()).drop(name);
     if (drop.cascade()) {
       new RelationCommands(scope)
           .cascadeTo(
@@ -331,8 +331,7 @@ public final class TableAlterations {
     scope
         .transaction()
         .changeTables()
-        .alterColumn(
-            relation.tableName(), name, stored(new Queries(scope).binder().settleDefault(changed)));
+        .columnsOf(relation.tableName()).alter(name, stored(new Queries(scope).binder().settleDefault(changed)));
   }
 
   private void requireUnused(int position, SqlState state, String action) {

@@ -61,7 +61,7 @@ public record ViewReplacement(StatementScope scope, RelationEntry old) {
   /** A column's rule follows it into another type. */
   private void setColumns(List<Column> before, List<Column> after) {
     List<String> firstIds = ColumnRules.columnIds(scope, old);
-    scope.transaction().changeTables().setColumns(old.tableName(), TableColumn.of(after));
+    scope.transaction().changeTables().columnsOf(old.tableName()).replaceAll(TableColumn.of(after));
     List<String> ids = ColumnRules.columnIds(scope, old);
     for (int i = 0; i < after.size(); i++) {
       int earlier = names(before).indexOf(after.get(i).name());

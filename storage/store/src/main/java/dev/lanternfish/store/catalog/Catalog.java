@@ -179,7 +179,7 @@ public final class Catalog {
     } catch (SqlException e) {
       if (!StoreException.isUnclear(e)) {
         unreadable = true;
-        reader.requireNoSuccessor();
+        reader.lineage.requireNoSuccessor();
       }
       throw e;
     }
@@ -243,7 +243,7 @@ public final class Catalog {
 
   /** Completes when a read has found that another store was restored in this one's place. */
   public CompletableFuture<SqlException> whenReplaced() {
-    return reader.whenReplaced();
+    return reader.lineage.whenReplaced();
   }
 
   /** For how long every {@link #snapshot} has waited or failed. */

@@ -20,22 +20,18 @@ import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Follows the log. Entries count only once the {@link Head}, read after them, shows that they were
  * not pruned, and both its copies have been raised over them. Thread-safe.
  */
 final class LogReader {
-  private static final Logger LOG = LoggerFactory.getLogger(LogReader.class);
   private static final int ONE_AT_A_TIME = 4;
-
-  /** Each write that is cut off can take a copy back one version. A head further back is stale. */
-  private static final int MOST_UNDONE_RAISES = 8;
 
   /** A read or commit that is overruled more often has met damage, and no race. */
   static final int MOST_RIVALS = 8;
+
+  final Lineage lineage;
 
   private final ObjectStore store;
   private final CatalogLog log;
@@ -50,8 +46,6 @@ final class LogReader {
 
   /** The highest floor of a head that confirmed a snapshot here. */
   private final AtomicLong confirmedFloor = new AtomicLong();
-
-  private final CompletableFuture<SqlException> successor = new CompletableFuture<>();
 
   private volatile boolean trusting;
 
@@ -75,6 +69,7 @@ final class LogReader {
     this.writes = writes;
     this.roundTrips = roundTrips;
     newest = new AtomicReference<>(log.newestCheckpoint().orElse(CatalogSnapshot.EMPTY));
+    lineage = new Lineage(store, log, this::cached);
   }
 
   CatalogSnapshot cached() {
@@ -98,7 +93,7 @@ final class LogReader {
       // What is wrong with a pruned entry does not matter.
       if (floorOfBoth() <= start.version()) {
         if (e.state() == SqlState.DATA_CORRUPTED) {
-          log.newestCheckpoint().ifPresent(this::requireOwn);
+          log.newestCheckpoint().ifPresent(lineage::requireOwn);
         }
         throw e;
       }
@@ -225,7 +220,7 @@ final class LogReader {
           throw e;
         }
         // This puts back the entries that the head leads to.
-        requireLinked(headsBefore(start).head(), start);
+        lineage.requireLinked(headsBefore(start).head(), start);
       }
     }
   }
@@ -274,7 +269,7 @@ final class LogReader {
   private boolean confirmRead(long firstRead, CatalogSnapshot end, Heads seen) {
     Predicate<Heads> step =
         heads -> {
-          requireInPlace(end);
+          lineage.requireInPlace(end);
           if (heads.head().version() < end.version()) {
             log.keepSpareOf(end);
           }
@@ -301,15 +296,15 @@ final class LogReader {
       mend(heads.missing().get(), heads.head(), known, end);
       heads = heads();
     }
-    requireSameLog(heads.head(), known, end);
+    lineage.requireSameLog(heads.head(), known, end);
     return heads;
   }
 
   private void mend(Heads.Copy missing, Head survivor, CatalogSnapshot known, CatalogSnapshot end) {
-    requireInPlace(end);
+    lineage.requireInPlace(end);
     try {
-      requireSameLog(survivor, known, end);
-      requireLinked(survivor, end);
+      lineage.requireSameLog(survivor, known, end);
+      lineage.requireLinked(survivor, end);
     } catch (SqlException unfit) {
       if (StoreException.isUnclear(unfit)
           || store.find(missing.key(), () -> store.cell(missing.key())).isEmpty()) {
@@ -320,56 +315,10 @@ final class LogReader {
     writes.write(() -> writer.create(missing, survivor));
   }
 
-  /** A node's first read comes before anything has told a store from its copy. */
-  private void requireInPlace(CatalogSnapshot read) {
-    StoreIdentity.of(read).ifPresent(own -> Catalogs.requireAt(store, own.location()));
-  }
-
-  /**
-   * A writer that was paused through a restore has put its entry among another store's, whose nodes
-   * would stop there. So it takes away the entries that go on from its own log.
-   */
-  private void requireSameLog(Head head, CatalogSnapshot known, CatalogSnapshot end) {
-    if (head.contradicts(known) && !lostOnlyItsLastRaises(head, known)) {
-      if (log.newestCheckpoint().filter(this::isOfAnotherStore).isPresent()) {
-        LongStream.rangeClosed(known.version() + 1, end.version())
-            .forEach(number -> store.delete(CatalogLog.entryKey(number)));
-      }
-      throw replaced();
-    }
-  }
-
-  /** A store that was put back or replaced lacks the entries too. */
-  private boolean lostOnlyItsLastRaises(Head head, CatalogSnapshot known) {
-    long behind = known.version() - head.version();
-    if (behind < 1
-        || behind > MOST_UNDONE_RAISES
-        || log.read(known.version()).filter(it -> it.id().equals(known.lastEntry())).isEmpty()) {
-      return false;
-    }
-    requireLinked(head, known);
-    LOG.warn("The head has gone back from version {} to {}", known.version(), head.version());
-    return true;
-  }
-
-  /** Throws unless the log leads from the earlier of the two to the later. */
-  private void requireLinked(Head head, CatalogSnapshot snapshot) {
-    if (head.version() < snapshot.version()) {
-      log.requireChain(head.version(), head.entry(), snapshot.version(), snapshot.lastEntry());
-    } else {
-      log.requireChain(snapshot.version(), snapshot.lastEntry(), head.version(), head.entry());
-    }
-  }
-
-  private boolean isOfAnotherStore(CatalogSnapshot checkpoint) {
-    Optional<StoreIdentity> own = StoreIdentity.of(cached());
-    return own.isPresent() && !own.equals(StoreIdentity.of(checkpoint));
-  }
-
   private boolean confirm(long firstRead, CatalogSnapshot end, Heads seen, Predicate<Heads> step) {
     for (Heads heads = seen; heads.head().floor() < firstRead; heads = headsBefore(end)) {
       if (heads.cover(end.version())) {
-        requireLinked(heads.head(), end);
+        lineage.requireLinked(heads.head(), end);
       }
       if (lasts(end, heads) || step.test(heads)) {
         noteConfirmed(heads);
@@ -427,7 +376,7 @@ final class LogReader {
     if (lagging.isEmpty()) {
       return writer.raise(heads, to);
     }
-    requireLinked(heads.head(), known);
+    lineage.requireLinked(heads.head(), known);
     writer.write(lagging.get(), heads.head());
     return false;
   }
@@ -519,36 +468,10 @@ final class LogReader {
                         SqlState.DATA_CORRUPTED,
                         "every checkpoint in \"%s\" is missing or damaged"
                             .formatted(log.checkpointFolder())));
-    requireOwn(found);
+    lineage.requireOwn(found);
     // Read for its time, since the checkpoint may be newer than the last head that was.
     var _ = heads();
     advance(found);
-  }
-
-  private void requireOwn(CatalogSnapshot checkpoint) {
-    if (isOfAnotherStore(checkpoint)) {
-      successor.complete(replaced());
-      throw replaced();
-    }
-  }
-
-  /** After a failed read. Throws if the place now holds a store in another folder. */
-  void requireNoSuccessor() {
-    if (store.isRemote() && !RestoredStore.orPlace(store).isAt(store.uri(""))) {
-      successor.complete(replaced());
-      throw replaced();
-    }
-  }
-
-  CompletableFuture<SqlException> whenReplaced() {
-    return successor.copy();
-  }
-
-  private SqlException replaced() {
-    return new SqlException(
-        SqlState.DATA_CORRUPTED,
-        "\"%s\" has gone back, or to another log: the store was replaced while this node ran"
-            .formatted(store.uri(Heads.MAIN)));
   }
 
   private CatalogSnapshot advance(CatalogSnapshot seen) {
