@@ -8,6 +8,7 @@ import java.io.DataOutput;
 import java.io.IOException;
 import java.util.BitSet;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The part of a {@link Manifest} that tells a worker whether any other has added answers to a shard
@@ -38,6 +39,12 @@ record Buyers(ImmutableLongArray slots) {
   long stampOfOthers(int shard, long worker) {
     int at = FOR_A_SHARD * shard;
     return slots.get(worker != UNKNOWN && slots.get(at) == worker ? at + 2 : at + 1);
+  }
+
+  /** Whether the worker was the last to add to any shard, as an owner mostly is. */
+  boolean includes(long worker) {
+    return IntStream.range(0, ShardAssignment.SHARDS)
+        .anyMatch(shard -> slots.get(FOR_A_SHARD * shard) == worker);
   }
 
   /** Takes a stamp that no earlier version has used. */

@@ -165,21 +165,28 @@ final class Compactor {
               namespace,
               Change.of(inputs, List.of(), manifest.removals()),
               writer.versions.lastWritten().toEpochMilli());
-      start(new Running(namespace, chooseWorker(), inputs), order, writer);
+      start(new Running(namespace, chooseWorker(manifest.buyers()), inputs), order, writer);
     }
   }
 
-  /** Any that has no merge from here. This one comes last, since every upload passes through it. */
-  private Peer chooseWorker() {
-    Peer self = node.rpc().self();
+  private Peer chooseWorker(Buyers buyers) {
     List<Peer> workers = new ArrayList<>(Lists.transform(membership.activeWorkers(), Member::peer));
     Collections.shuffle(workers);
+    List<Peer> merging = running.stream().map(Running::worker).toList();
+    return leastBusy(workers, merging, node.rpc().self(), buyers);
+  }
+
+  /**
+   * Any that has no merge yet. Owners come late, since a merge would take a core from their calls.
+   * The manifest's writer comes last, since every upload passes through it.
+   */
+  static Peer leastBusy(List<Peer> workers, List<Peer> merging, Peer writer, Buyers buyers) {
     return workers.stream()
         .min(
-            Comparator.<Peer>comparingLong(
-                    peer -> running.stream().filter(each -> each.worker().equals(peer)).count())
-                .thenComparing(self::equals))
-        .orElse(self);
+            Comparator.<Peer>comparingInt(peer -> Collections.frequency(merging, peer))
+                .thenComparing(writer::equals)
+                .thenComparing(peer -> buyers.includes(peer.incarnation())))
+        .orElse(writer);
   }
 
   private void start(Running merge, Order order, ManifestWriter writer) {

@@ -109,7 +109,7 @@ final class RunReader implements AutoCloseable {
           .add(key);
     }
     byPage.remove(-1);
-    fetchBlocks(open, byPage.keySet().stream().map(directory.pages::get), slots.pages());
+    fetchBlocks(open, byPage.keySet().stream().map(directory.pages::get), slots.stretches());
     Predicate<CallKey> settledHere =
         key -> {
           Entry entry = open.find(key);

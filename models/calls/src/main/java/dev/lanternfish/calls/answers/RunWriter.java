@@ -14,7 +14,12 @@ import java.util.List;
 final class RunWriter {
   private static final int ANSWERS_IN_A_PAGE = 512;
   private static final int PAGE_BYTES = 128 << 10;
-  private static final int TAGS_IN_A_BLOCK = 64 << 10;
+
+  /** A megabyte. A new owner reads all its blocks at once, and pays more by request than by byte. */
+  private static final int MOST_TAGS_IN_A_BLOCK = 256 << 10;
+
+  /** A block with so many ends with its shard, since the next shard has another owner. */
+  private static final int ENOUGH_TAGS_IN_A_BLOCK = 32 << 10;
 
   private final ObjectStore.Upload upload;
   private final List<Page> pages = new ArrayList<>();
@@ -36,13 +41,13 @@ final class RunWriter {
       long last = page.getLast().position();
       checkArgument(last <= entry.position(), "answers out of order");
       boolean full = page.size() >= ANSWERS_IN_A_PAGE || pageBytes >= PAGE_BYTES;
-      if (RunDirectory.shardOf(last) != RunDirectory.shardOf(entry.position())
-          || (full && last < entry.position())) {
+      boolean endsShard = RunDirectory.shardOf(last) != RunDirectory.shardOf(entry.position());
+      if (endsShard || (full && last < entry.position())) {
         writePage();
       }
-    }
-    if (tagCount >= TAGS_IN_A_BLOCK) {
-      writeIndexBlock();
+      if (tagCount >= (endsShard ? ENOUGH_TAGS_IN_A_BLOCK : MOST_TAGS_IN_A_BLOCK)) {
+        writeIndexBlock();
+      }
     }
     page.add(entry);
     pageBytes += entry.bytes().length;

@@ -14,6 +14,7 @@ import dev.lanternfish.calls.answers.Manifest.Change;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.model.AnswerLifetime;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.ObjectStore;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
@@ -138,6 +139,45 @@ class RunsTest {
     assertThat(
             Iterators.size(new SortedAnswers(store, run.listed(), 1 << 20).of(Segment.allShards())))
         .isBetween(50_000, 52_000);
+  }
+
+  /** Each of the four shards has 300,000 answers, and so 1.2 MB of index. */
+  @Test
+  void aNewOwnerReadsOnlyItsOwnShardsIndexAndInLargePieces() {
+    var stored = new Stored(NOW, NOW + DAY, 1, new byte[1]);
+    AnswerFile run = imagined(CacheNamespace.runPrefix(NAMESPACE), Segment.allShards(), 0);
+    try (ObjectStore.Upload upload = store.create(run.key())) {
+      var writer = new RunWriter(upload);
+      for (long i = 0; i < 4 * 300_000; i++) {
+        writer.add(Entry.of(new CallKey(i / 300_000, i % 300_000 << 44, 0, 0), stored));
+      }
+      var _ = writer.finish();
+    }
+    try (RunCache cache = cache(1 << 30)) {
+      Runs runs = cache.of(NAMESPACE);
+      runs.warm(BitSet.valueOf(new long[] {0b0001}));
+      store.reads.set(0);
+      store.bytesRead.set(0);
+
+      runs.warm(BitSet.valueOf(new long[] {0b0100}));
+
+      assertThat(store.reads).hasValue(2);
+      assertThat(store.bytesRead).hasValue(300_000 * Integer.BYTES + 2 * Records.HEADER_BYTES);
+      assertThat(runs.find(new CallKey(2, 7L << 44 | 1L << 43, 0, 0), 0)).isNull();
+      assertThat(runs.read(Set.of(new CallKey(2, 299_999L << 44, 0, 0)), Map.of())).hasSize(1);
+    }
+  }
+
+  @Test
+  void mergesGoToIdleWorkersThenToOwnersAndLastToTheManifestsWriter() {
+    List<Peer> workers =
+        Stream.of(1, 2, 3).map(n -> new Peer("w" + n, n, "127.0.0.1", n)).toList();
+    Buyers second = Buyers.NONE.with(List.of(Buyers.Purchase.of(2, Segment.allShards())), 1);
+    List<Peer> merging = new ArrayList<>();
+
+    workers.forEach(_ -> merging.add(Compactor.leastBusy(workers, merging, workers.getFirst(), second)));
+
+    assertThat(merging).isEqualTo(workers.reversed());
   }
 
   /** Eight look-ups at once each want answers of every page, as when a job is replayed. */
