@@ -7,6 +7,7 @@ import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.ReadSet;
+import dev.lanternfish.tables.Reservation;
 import dev.lanternfish.tables.Table;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Tables;
@@ -151,6 +152,11 @@ public final class SqlTransaction implements AutoCloseable {
   /** See {@link Transaction#pauseWith}. */
   public void pauseWith(Consumer<Duration> cancellable) {
     staged.pauseWith(cancellable);
+  }
+
+  /** See {@link Transaction#commitUnder}. */
+  public void commitUnder(Reservation own) {
+    staged.commitUnder(own);
   }
 
   public long catalogVersion() {

@@ -7,14 +7,18 @@ import dev.lanternfish.store.catalog.Change;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Holds up a table's other commits for a moment, so that one which they keep overtaking can catch
  * up. No result rests on it, so a clock may end it. See journal/commit-turns.md.
  *
  * @param holder tells one commit from all others
+ * @param sparesAppends whether only the commits that remove rows must wait
  */
-record CommitTurn(String holder, Instant from, Instant until) {
+record CommitTurn(String holder, Instant from, Instant until, boolean sparesAppends) {
+  private static final Duration PAUSE = Duration.ofMillis(100);
   private static final String PREFIX = "commit-turn/";
 
   /** Beyond this, a turn that has not begun is from a clock that was ahead. */
@@ -33,10 +37,26 @@ record CommitTurn(String holder, Instant from, Instant until) {
         .reduce(Change.NONE, Change::and);
   }
 
-  static void requireFree(CatalogSnapshot catalog, TableName table, String holder) {
+  /** Repeats a commit until it no longer has to wait. A pause may throw. */
+  static CatalogSnapshot await(Supplier<CatalogSnapshot> commit, Consumer<Duration> pause) {
+    while (true) {
+      try {
+        return commit.get();
+      } catch (NotYet _) {
+        pause.accept(PAUSE);
+      }
+    }
+  }
+
+  static boolean isHeld(CatalogSnapshot catalog, TableName table, String holder) {
+    return catalog.get(key(table), CommitTurn.class).filter(it -> it.holder.equals(holder)).isPresent();
+  }
+
+  static void requireFree(CatalogSnapshot catalog, TableName table, String holder, boolean removesRows) {
     Instant now = Instant.now();
     if (catalog.get(key(table), CommitTurn.class).orElse(null) instanceof CommitTurn turn
         && !turn.holder.equals(holder)
+        && (removesRows || !turn.sparesAppends)
         && now.isAfter(turn.from.minus(CLOCK_SKEW))
         && now.isBefore(turn.until)) {
       throw new NotYet();

@@ -36,7 +36,6 @@ final class Committer {
   private static final int TURNS = 5;
 
   private static final Duration SHORTEST_TURN = Duration.ofSeconds(5);
-  private static final Duration PAUSE = Duration.ofMillis(100);
 
   private final Tables tables;
   private final StagedChanges staged;
@@ -44,7 +43,8 @@ final class Committer {
   private final TableEditor editor;
   private final @Nullable String claimant;
   private final @Nullable Consumer<Duration> pause;
-  private final String id = Long.toHexString(ThreadLocalRandom.current().nextLong());
+  private final String id;
+  private final boolean reserved;
   private boolean hasTurn;
 
   /**
@@ -57,13 +57,16 @@ final class Committer {
       FileNames names,
       TableEditor editor,
       @Nullable String claimant,
-      @Nullable Consumer<Duration> pause) {
+      @Nullable Consumer<Duration> pause,
+      @Nullable Reservation reservation) {
     this.tables = tables;
     this.staged = staged;
     this.names = names;
     this.editor = editor;
     this.claimant = claimant;
     this.pause = pause;
+    reserved = reservation != null;
+    id = reservation != null ? reservation.holder : Long.toHexString(ThreadLocalRandom.current().nextLong());
   }
 
   /** Commits changes that edit no table, with an append of these files. */
@@ -125,7 +128,7 @@ final class Committer {
         StagedChanges.writes(proposed, newest)
             .and(noteNewFiles(proposed, newest))
             .and(staged.replay(newest, true))
-            .and(hasTurn ? CommitTurn.release(newest, id) : Change.NONE);
+            .and(hasTurn || reserved ? CommitTurn.release(newest, id) : Change.NONE);
     return all.and(last.apply(newest, newest.with(all)));
   }
 
@@ -145,7 +148,7 @@ final class Committer {
         newest -> {
           giveWay(newest);
           Instant now = Instant.now();
-          return new CommitTurn(id, now, now.plus(length))
+          return new CommitTurn(id, now, now.plus(length), false)
               .on(edited().map(Committer::nameOf).toList());
         };
     try {
@@ -187,19 +190,11 @@ final class Committer {
     } catch (ConflictException claimed) {
       throw removesRows || pause == null ? claimed : new CommitTurn.NotYet();
     }
-    CommitTurn.requireFree(newest, table, id);
+    CommitTurn.requireFree(newest, table, id, removesRows);
   }
 
   private CatalogSnapshot waiting(Supplier<CatalogSnapshot> commit) {
-    while (true) {
-      try {
-        return commit.get();
-      } catch (CommitTurn.NotYet _) {
-        Objects.<Consumer<Duration>>requireNonNullElse(
-                pause, Uninterruptibles::sleepUninterruptibly)
-            .accept(PAUSE);
-      }
-    }
+    return CommitTurn.await(commit, Objects.<Consumer<Duration>>requireNonNullElse(pause, Uninterruptibles::sleepUninterruptibly));
   }
 
   /**

@@ -66,6 +66,7 @@ public final class Transaction implements AutoCloseable {
   private final ReadSet reads;
   private @Nullable String claimant;
   private @Nullable Consumer<Duration> pause;
+  private @Nullable Reservation reservation;
   private Predicate<SqlException> triesAgain = _ -> false;
   private @Nullable Deferred deferred;
 
@@ -390,6 +391,11 @@ public final class Transaction implements AutoCloseable {
     pause = cancellable;
   }
 
+  /** Lets the commit pass a reservation, and end it. */
+  public void commitUnder(Reservation own) {
+    reservation = own;
+  }
+
   public Savepoint savepoint() {
     stageDeferred();
     return new Savepoint(staged.mark());
@@ -481,7 +487,7 @@ public final class Transaction implements AutoCloseable {
   }
 
   private Committer committer() {
-    return new Committer(tables, staged, names, editor, claimant, pause);
+    return new Committer(tables, staged, names, editor, claimant, pause, reservation);
   }
 
   /** Discards what was not committed, and lets the collector at the snapshot's files. */

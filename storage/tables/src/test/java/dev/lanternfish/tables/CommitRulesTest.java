@@ -5,6 +5,7 @@ import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -176,6 +178,34 @@ class CommitRulesTest {
       transaction.endLookUps();
       other.insert(List.of(row(10L)));
       assertFails(transaction::commit, SqlState.SERIALIZATION_FAILURE, "concurrent");
+    }
+  }
+
+  @Test
+  void aReservationHoldsUpChangesOfRowsUntilItsCommitButNoAppend() {
+    try (var reservation = Reservation.take(one.catalog, T, Duration.ofDays(1), _ -> fail());
+        Transaction own = one.tables.begin()) {
+      other.commit(
+          append -> {
+            append.pauseWith(_ -> fail());
+            other.insert(append, List.of(row(20L)));
+          });
+      own.commitUnder(reservation);
+      one.insert(own, List.of(row(21L)));
+      own.savepoint();
+
+      var waits = new AtomicInteger();
+      other.commit(
+          delete -> {
+            delete.replace(T, other.table().files(), List.of());
+            delete.pauseWith(_ -> {
+              assertThat(waits.incrementAndGet()).isOne();
+              own.commit();
+            });
+          });
+
+      assertThat(waits).hasValue(1);
+      assertThat(one.read()).hasSize(1);
     }
   }
 

@@ -16,11 +16,14 @@ import dev.lanternfish.sql.statement.SessionStatement;
 import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.TransactionStatement;
 import dev.lanternfish.sql.statement.UtilityStatement;
+import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.ConflictException;
+import dev.lanternfish.tables.Reservation;
 import io.airlift.slice.Slice;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -36,6 +39,11 @@ final class Rerun {
   private static final Duration PATIENCE = Duration.ofSeconds(60);
 
   private static final int LEAST_ATTEMPTS = 3;
+
+  /** A VACUUM that has lost so often reserves its table, since any update beats it. */
+  private static final int LOSSES_BEFORE_RESERVING = 2;
+
+  private static final Duration SHORTEST_RESERVATION = Duration.ofSeconds(10);
   private static final Duration LONGEST_PAUSE = Duration.ofSeconds(1);
   private static final long MAX_KEPT_CHARACTERS = 1 << 20;
 
@@ -56,12 +64,16 @@ final class Rerun {
       AtomicReference<CallStats> spent) {}
 
   private final List<Told> told = new ArrayList<>();
+  private final Catalog catalog;
   private final SessionMemory.Charge charge;
   private long keptCharacters;
   private long keptBytes;
   private boolean possible = true;
+  private boolean compacts;
+  private @Nullable Reservation reservation;
 
-  Rerun(SessionMemory.Charge charge) {
+  Rerun(Catalog catalog, SessionMemory.Charge charge) {
+    this.catalog = catalog;
     this.charge = charge;
   }
 
@@ -78,10 +90,17 @@ final class Rerun {
   void clear() {
     giveUp();
     possible = true;
+    compacts = false;
+  }
+
+  /** What the present attempt has reserved. */
+  Optional<Reservation> reservation() {
+    return Optional.ofNullable(reservation);
   }
 
   /** Call it before each statement. A setting is harmless, since each statement keeps its own. */
   void begin(Statement statement) {
+    compacts |= statement instanceof SchemaStatement.Compact;
     if (!isRepeatable(statement)
         && !(statement instanceof SessionStatement.SetSetting
             || statement instanceof SessionStatement.ResetSetting)) {
@@ -112,9 +131,11 @@ final class Rerun {
   <T> T persist(
       TrackedStatement tracked, Supplier<T> step, Runnable restart, Function<Told, String> repeat) {
     long first = System.nanoTime();
+    Supplier<@Nullable Reservation> reserve = () -> null;
     for (int attempt = 1; ; attempt++) {
       long start = System.nanoTime();
-      try {
+      try (Reservation own = reserve.get()) {
+        reservation = own;
         if (attempt > 1) {
           List.copyOf(told).forEach(each -> requireSameTag(each, repeat.apply(each)));
           tracked.countRows(-tracked.rows());
@@ -130,6 +151,14 @@ final class Rerun {
         // At random, and about as long as an attempt takes, so that the losers do not meet again.
         long longest = Math.min(2 * (now - start), LONGEST_PAUSE.toNanos());
         tracked.pause(Duration.ofNanos(ThreadLocalRandom.current().nextLong(longest + 1)));
+        if (compacts
+            && attempt >= LOSSES_BEFORE_RESERVING
+            && e.race().orElse(null) instanceof ConflictException.Race lost) {
+          Duration length = SHORTEST_RESERVATION.plusNanos(2 * (now - first));
+          reserve = () -> Reservation.take(catalog, lost.table(), length, tracked::pause);
+        }
+      } finally {
+        reservation = null;
       }
     }
   }

@@ -77,7 +77,7 @@ final class TransactionBlock {
   private long clockReaders;
 
   TransactionBlock(Services services, Host host, String user, SessionSettings settings) {
-    rerun = new Rerun(SessionMemory.OF_THIS_NODE.charge(user));
+    rerun = new Rerun(services.catalog(), SessionMemory.OF_THIS_NODE.charge(user));
     snapshot =
         new TransactionSnapshot(
             services, host, SessionMemory.OF_THIS_NODE.charge(user), this::settings);
@@ -359,6 +359,7 @@ final class TransactionBlock {
   private void commitWork(SqlTransaction work) {
     work.writeHeldRows(host::unlessCancelled);
     work.pauseWith(this::pause);
+    rerun.reservation().ifPresent(work::commitUnder);
     Edit keepRecords = services.audit().keep(work.hasChanges() ? writes.records() : List.of());
     List<Notice> warnings = commit(work, keepRecords);
     // At once, since telling the client can fail.

@@ -171,7 +171,7 @@ class LostCoordinatorTest {
       var _ = forwardAndHold(() -> second.run("CREATE VIEW late AS SELECT 1"));
       second.stopAnswering();
 
-      var statement = new FutureTask<>(() -> first.run("PREPARE p AS TABLE late"), null);
+      var statement = new FutureTask<>(() -> first.run("EXPLAIN TABLE late"), null);
       Thread thread = Thread.ofPlatform().start(statement);
       await().atMost(Duration.ofMinutes(1)).until(() -> statement.isDone() || isSettling(thread));
       released.complete(null);

@@ -21,6 +21,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -65,6 +68,40 @@ class VacuumTest {
   /** A coordinator's own short transactions may hold back a first try. */
   private void erasePastOf(String table) {
     await().atMost(PATIENCE).until(() -> vacuum(table).isEmpty());
+  }
+
+  /** Each update marks a row of a file that the VACUUM is writing again. */
+  @Test
+  void itEndsBesideUpdatesThatNeverPauseAndLosesNoneOfThem() throws Exception {
+    sql.run(
+        "CREATE TABLE busy WITH (auto_optimize = 'off') AS SELECT n AS id, 0 AS seen, md5(n::text) AS body FROM generate_series(1, 300000) n");
+    var updates = new AtomicInteger();
+    var done = new AtomicBoolean();
+    var updater =
+        new FutureTask<>(
+            () -> {
+              try (Sql other = new Sql(cluster.nodes().connect(1 - leader))) {
+                while (!done.get()) {
+                  other.run("UPDATE busy SET seen = seen + 1 WHERE id = " + (1 + updates.get()));
+                  updates.incrementAndGet();
+                }
+                return true;
+              }
+            });
+    Thread.ofPlatform().start(updater);
+    try {
+      for (String upkeep : List.of("VACUUM busy RETAIN '0 hours'", "OPTIMIZE busy")) {
+        int before = updates.get();
+        await().atMost(PATIENCE).until(() -> updates.get() > before + 1 || updater.isDone());
+        sql.run(upkeep);
+      }
+    } finally {
+      done.set(true);
+    }
+
+    assertThat(updater.get()).isTrue();
+    assertThat(sql.rows("SELECT count(*), sum(seen) FROM busy"))
+        .containsExactly(List.of("300000", updates.toString()));
   }
 
   @Test
