@@ -28,7 +28,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class ReplacementsTest {
   private final WatchedStore store = new WatchedStore();
   private final DirectManifests manifests = new DirectManifests(store);
-  private final List<Entry> first = new Samples().entries(50, 9);
+  private final Samples samples = new Samples();
+  private final List<Entry> first = samples.entries(50, 9);
   @TempDir private Path folder;
 
   @Test
@@ -95,7 +96,10 @@ class ReplacementsTest {
 
   @Test
   void anAnswerThatIsReplacedWhileItIsReadFromTheStoreIsNotUsed() {
-    uploadUnmarked(first, 1);
+    // With these others, they are too many bytes to come with the load.
+    List<Entry> answers = new ArrayList<>(samples.entries(100, 3000));
+    answers.addAll(first);
+    uploadUnmarked(answers, 1);
 
     var reading = new CompletableFuture<Void>();
     var gate = new CompletableFuture<Void>();

@@ -383,11 +383,10 @@ class RunsTest {
     for (int segment = 0; segment < 1500; segment++) {
       written += addAndMerge(files, 8 << 20);
       assertThat(files).filteredOn(file -> file.isRun() && file.name().shards().get(0)).hasSizeLessThan(20);
-      most = Math.max(most, files.size());
+      assertThat(files).hasSizeLessThan(30);
     }
-    System.out.println("MONTH " + most + " " + written / (1500.0 * (8 << 20)));
+    assertThat(written).isLessThan(4 * 1500 * (8L << 20));
   }
-  int most;
 
   /** Adds an imagined segment, and merges all that is then due. Returns the bytes written. */
   private static long addAndMerge(List<AnswerFile> files, long segmentBytes) {
