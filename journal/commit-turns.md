@@ -16,3 +16,11 @@ A commit takes all its tables in one entry, so turns cannot deadlock. No result 
 In one run of the tester's case, the job now committed in 9 s, and no insert into the other table took over 0.1 s.
 
 The same wait serves an append that meets a job's claim, which used to fail ([Z2304](bugs/fixed/Z2304-claim-fails-every-copy.md)).
+
+## A VACUUM beside updates
+
+`VACUUM` and `OPTIMIZE` rewrite every file with marked rows, and an update that marks another row of one conflicts with them. They cannot carry that mark over, since an erasure must not keep the old file.
+So beside steady updates they ran again for a minute, and then failed with 40001. A turn at the commit comes too late for that, and a job's claim would fail the updates.
+
+After two losses, they now take the turn before their work. It holds up only commits that remove rows, so a feed goes on. It lasts 10 s and is renewed, so a lost coordinator costs no more than that.
+Renewals end after twice the time that the statement has taken so far, or two statements that each wait for the other's table would never end.
