@@ -57,17 +57,18 @@ public final class ColumnChanges {
     table.columns().stream()
         .filter(column -> !columns.contains(column))
         .forEach(column -> dropIndexOn(table, column.name()));
-    transaction.edit(name, Reliance.ROWS, Set.of(), metadata -> editor.setColumns(metadata, columns));
+    transaction.edit(
+        name, Reliance.ROWS, Set.of(), metadata -> editor.setColumns(metadata, columns));
     list();
   }
 
   private void dropIndexOn(Table table, String column) {
     int fieldId = table.schema().field(table.position(column)).fieldId();
-    transaction.update(catalog -> VectorIndex.dropAll(catalog, table.entry(), field -> field == fieldId));
+    transaction.update(
+        catalog -> VectorIndex.dropAll(catalog, table.entry(), field -> field == fieldId));
   }
 
-  private void setColumn(
-      int position, @Nullable TableColumn column, boolean fitsAnyRow) {
+  private void setColumn(int position, @Nullable TableColumn column, boolean fitsAnyRow) {
     transaction.edit(
         name,
         fitsAnyRow ? Reliance.SHAPE : Reliance.ROWS,

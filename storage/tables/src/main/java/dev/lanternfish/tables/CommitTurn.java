@@ -49,10 +49,14 @@ record CommitTurn(String holder, Instant from, Instant until, boolean sparesAppe
   }
 
   static boolean isHeld(CatalogSnapshot catalog, TableName table, String holder) {
-    return catalog.get(key(table), CommitTurn.class).filter(it -> it.holder.equals(holder)).isPresent();
+    return catalog
+        .get(key(table), CommitTurn.class)
+        .filter(it -> it.holder.equals(holder))
+        .isPresent();
   }
 
-  static void requireFree(CatalogSnapshot catalog, TableName table, String holder, boolean removesRows) {
+  static void requireFree(
+      CatalogSnapshot catalog, TableName table, String holder, boolean removesRows) {
     Instant now = Instant.now();
     if (catalog.get(key(table), CommitTurn.class).orElse(null) instanceof CommitTurn turn
         && !turn.holder.equals(holder)

@@ -66,7 +66,10 @@ final class Committer {
     this.claimant = claimant;
     this.pause = pause;
     reserved = reservation != null;
-    id = reservation != null ? reservation.holder : Long.toHexString(ThreadLocalRandom.current().nextLong());
+    id =
+        reservation != null
+            ? reservation.holder
+            : Long.toHexString(ThreadLocalRandom.current().nextLong());
   }
 
   /** Commits changes that edit no table, with an append of these files. */
@@ -194,7 +197,10 @@ final class Committer {
   }
 
   private CatalogSnapshot waiting(Supplier<CatalogSnapshot> commit) {
-    return CommitTurn.await(commit, Objects.<Consumer<Duration>>requireNonNullElse(pause, Uninterruptibles::sleepUninterruptibly));
+    return CommitTurn.await(
+        commit,
+        Objects.<Consumer<Duration>>requireNonNullElse(
+            pause, Uninterruptibles::sleepUninterruptibly));
   }
 
   /**

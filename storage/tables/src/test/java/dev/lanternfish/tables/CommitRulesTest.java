@@ -18,9 +18,9 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -198,10 +198,11 @@ class CommitRulesTest {
       other.commit(
           delete -> {
             delete.replace(T, other.table().files(), List.of());
-            delete.pauseWith(_ -> {
-              assertThat(waits.incrementAndGet()).isOne();
-              own.commit();
-            });
+            delete.pauseWith(
+                _ -> {
+                  assertThat(waits.incrementAndGet()).isOne();
+                  own.commit();
+                });
           });
 
       assertThat(waits).hasValue(1);

@@ -20,7 +20,8 @@ class IcebergLimitsTest {
   void aColumnCannotTakeTheNameOfAPartitionField() {
     warehouse.create(
         "month(at), region", column("at", SqlType.TIMESTAMP), column("region", SqlType.TEXT));
-    warehouse.commit(table -> table.columnsOf(T).alter("region", column("old_region", SqlType.TEXT)));
+    warehouse.commit(
+        table -> table.columnsOf(T).alter("region", column("old_region", SqlType.TEXT)));
 
     for (String name : List.of("at_month", "region")) {
       assertFails(
@@ -28,7 +29,8 @@ class IcebergLimitsTest {
           SqlState.DUPLICATE_COLUMN,
           "partitioning");
     }
-    warehouse.commit(table -> table.columnsOf(T).alter("old_region", column("region", SqlType.TEXT)));
+    warehouse.commit(
+        table -> table.columnsOf(T).alter("old_region", column("region", SqlType.TEXT)));
   }
 
   @Test

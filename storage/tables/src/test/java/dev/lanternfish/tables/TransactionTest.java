@@ -61,7 +61,8 @@ class TransactionTest {
         List.of(
             late -> late.insert(List.of(row(2L))),
             late ->
-                late.commit(transaction -> transaction.columnsOf(T).add(column("note", SqlType.TEXT))),
+                late.commit(
+                    transaction -> transaction.columnsOf(T).add(column("note", SqlType.TEXT))),
             late -> late.insert(List.of(row(3L, "c"))));
     for (Consumer<Warehouse> change : changes) {
       String key = one.table().source().metadataLocation().substring(store.uri("").length());

@@ -116,7 +116,8 @@ class HandoverTest extends Scenario {
   /** The second has the default count of owners. */
   @ParameterizedTest
   @CsvSource({"15000, 500, 20, 30", "20000, , 6, 10"})
-  void newWorkersTakeShardsOnlyWhenWarmAndOneAtATime(long quota, Long requestsPerOwner, int atFirst, int atLast) {
+  void newWorkersTakeShardsOnlyWhenWarmAndOneAtATime(
+      long quota, Long requestsPerOwner, int atFirst, int atLast) {
     if (requestsPerOwner != null) {
       ownerCount = new OwnerCount(requestsPerOwner);
     }

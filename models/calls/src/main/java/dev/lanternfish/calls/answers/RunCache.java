@@ -17,7 +17,8 @@ final class RunCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(RunCache.class);
 
   /**
-   * How many reads may be open. Those of stretches and index blocks are fewer, since each takes a megabyte of heap.
+   * How many reads may be open. Those of stretches and index blocks are fewer, since each takes a
+   * megabyte of heap.
    */
   record Slots(Semaphore pages, Semaphore stretches) {
     Slots(int pages, int stretches) {

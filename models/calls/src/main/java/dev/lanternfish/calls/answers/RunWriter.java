@@ -15,7 +15,9 @@ final class RunWriter {
   private static final int ANSWERS_IN_A_PAGE = 512;
   private static final int PAGE_BYTES = 128 << 10;
 
-  /** A megabyte. A new owner reads all its blocks at once, and pays more by request than by byte. */
+  /**
+   * A megabyte. A new owner reads all its blocks at once, and pays more by request than by byte.
+   */
   private static final int MOST_TAGS_IN_A_BLOCK = 256 << 10;
 
   /** A block with so many ends with its shard, since the next shard has another owner. */

@@ -21,8 +21,8 @@ import java.util.stream.Stream;
  * directory has each shard's offset and the end's, first for answers and then for fingerprints.
  *
  * <p>Version 3 has several buyers' answers, and keeps each one's shards together. Every owner reads
- * its directory, so that has only the shards with answers, and ends with their order. Version 1 has only the bare offsets of the answers, and
- * the answers.
+ * its directory, so that has only the shards with answers, and ends with their order. Version 1 has
+ * only the bare offsets of the answers, and the answers.
  */
 final class Segment {
   static final int VERSION_1 = 0x4C464101;
@@ -137,7 +137,8 @@ final class Segment {
 
   static byte[] encodeGroups(List<List<Entry>> byBuyer) {
     boolean ordered = byBuyer.size() > 1;
-    Stream<BitSet> groups = ordered ? byBuyer.stream().map(Entry::shardsOf) : Stream.of(allShards());
+    Stream<BitSet> groups =
+        ordered ? byBuyer.stream().map(Entry::shardsOf) : Stream.of(allShards());
     int[] order = groups.flatMapToInt(BitSet::stream).distinct().toArray();
     int headBytes = ordered ? pooledHeadBytes(order.length) : HEAD_BYTES;
     List<Entry> entries = byBuyer.stream().flatMap(List::stream).toList();

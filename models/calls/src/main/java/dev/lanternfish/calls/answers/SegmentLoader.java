@@ -273,7 +273,8 @@ final class SegmentLoader implements NamespaceGate.Loader {
     try {
       BitSet wanted = missing(shards, index.taken(namespace, segment.name()));
       Optional<Read> read =
-          segment.read(store, file -> read(new SegmentReader(store, file, wanted), segment, wanted));
+          segment.read(
+              store, file -> read(new SegmentReader(store, file, wanted), segment, wanted));
       if (read.isEmpty()) {
         throw StoreException.damaged(store.uri(segment.key()), null);
       }

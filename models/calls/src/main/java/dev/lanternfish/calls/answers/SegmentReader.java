@@ -145,7 +145,8 @@ final class SegmentReader {
         || !isWhole()
         || ranges.size() > 1
         || !ranges.stream()
-            .allMatch(all -> all.to() - all.from() <= BRIDGED_BYTES && Entry.scan(read(all), found))) {
+            .allMatch(
+                all -> all.to() - all.from() <= BRIDGED_BYTES && Entry.scan(read(all), found))) {
       return Optional.empty();
     }
     found.removeIf(entry -> !shards.get(entry.shard()));
@@ -243,8 +244,7 @@ final class SegmentReader {
     boolean sound =
         offsets[0] > 0
             && offsets[order.length] <= file.size()
-            && IntStream.range(0, order.length)
-                .allMatch(i -> offsets[i] <= offsets[i + 1]);
+            && IntStream.range(0, order.length).allMatch(i -> offsets[i] <= offsets[i + 1]);
     return sound ? offsets : new int[0];
   }
 

@@ -170,12 +170,12 @@ class RunsTest {
 
   @Test
   void mergesGoToIdleWorkersThenToOwnersAndLastToTheManifestsWriter() {
-    List<Peer> workers =
-        Stream.of(1, 2, 3).map(n -> new Peer("w" + n, n, "127.0.0.1", n)).toList();
+    List<Peer> workers = Stream.of(1, 2, 3).map(n -> new Peer("w" + n, n, "127.0.0.1", n)).toList();
     Buyers second = Buyers.NONE.with(List.of(Buyers.Purchase.of(2, Segment.allShards())), 1);
     List<Peer> merging = new ArrayList<>();
 
-    workers.forEach(_ -> merging.add(Compactor.leastBusy(workers, merging, workers.getFirst(), second)));
+    workers.forEach(
+        _ -> merging.add(Compactor.leastBusy(workers, merging, workers.getFirst(), second)));
 
     assertThat(merging).isEqualTo(workers.reversed());
   }
@@ -382,7 +382,9 @@ class RunsTest {
     long written = 0;
     for (int segment = 0; segment < 1500; segment++) {
       written += addAndMerge(files, 8 << 20);
-      assertThat(files).filteredOn(file -> file.isRun() && file.name().shards().get(0)).hasSizeLessThan(20);
+      assertThat(files)
+          .filteredOn(file -> file.isRun() && file.name().shards().get(0))
+          .hasSizeLessThan(20);
       assertThat(files).hasSizeLessThan(30);
     }
     assertThat(written).isLessThan(4 * 1500 * (8L << 20));

@@ -111,7 +111,8 @@ class SegmentTest {
     manifests.enterAll();
 
     for (List<Entry> own : byOwner.apply(entries)) {
-      try (var local = new LocalAnswers(folder.resolve("" + own.getFirst().shard()), 4 << 20, 1 << 30)) {
+      try (var local =
+          new LocalAnswers(folder.resolve("" + own.getFirst().shard()), 4 << 20, 1 << 30)) {
         load(local, Entry.shardsOf(own));
         assertThat(local.get(NAMESPACE, Lists.transform(own, Entry::key)))
             .hasOnlyElementsOfType(Found.Here.class);

@@ -50,7 +50,12 @@ class StoreRequestsTest {
         workers.forEach(worker -> worker.put(worker.own(samples(200))));
         workers.stream().map(Worker::uploaded).toList().forEach(CompletableFuture::join);
       }
-      assertThat(requests.stream().filter(each -> each.method().startsWith("put")).map(Request::sender).distinct()).hasSize(1);
+      assertThat(
+              requests.stream()
+                  .filter(each -> each.method().startsWith("put"))
+                  .map(Request::sender)
+                  .distinct())
+          .hasSize(1);
 
       // Each of them loads again after a change of owners.
       store.reads.set(0);
@@ -84,10 +89,15 @@ class StoreRequestsTest {
     stored.forEach(entry -> store.addSegment(List.of(entry)));
     try (Worker worker = start("a")) {
       assertThat(worker.find(stored)).isEqualTo(stored);
-      await().during(Duration.ofSeconds(2)).atMost(Duration.ofMinutes(1)).until(() -> store.reads.get() == stored.size());
+      await()
+          .during(Duration.ofSeconds(2))
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> store.reads.get() == stored.size());
 
       worker.put(samples(1));
-      await().atMost(Duration.ofMinutes(1)).until(() -> !manifests.read(NAMESPACE.id()).runs().isEmpty());
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> !manifests.read(NAMESPACE.id()).runs().isEmpty());
     }
   }
 

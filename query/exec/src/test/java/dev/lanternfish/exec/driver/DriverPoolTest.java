@@ -30,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Supplier;
@@ -217,6 +218,43 @@ class DriverPoolTest {
       ofLarge.clear();
       while (ofLarge.take()) {}
       large.done().cancel(false);
+    }
+  }
+
+  /** A slower machine only takes longer. */
+  @Test
+  @Timeout(60)
+  void backgroundTurnsGetAQuarterOfTheCoresWhileCallsQueueForOne() throws Exception {
+    var threads = ManagementFactory.getThreadMXBean();
+    var inBackground = new Semaphore(0);
+    Supplier<Page> computing =
+        () -> {
+          long end = threads.getCurrentThreadCpuTime() + Duration.ofMillis(10).toNanos();
+          while (threads.getCurrentThreadCpuTime() < end) {}
+          if (Thread.currentThread().getName().startsWith("driver-background-")) {
+            inBackground.release();
+          }
+          return new Page(1);
+        };
+    try (DriverPool pool = new DriverPool(1, 2)) {
+      LongStream.rangeClosed(1, 10)
+          .forEach(n -> pool.makeRoomForCalls(Duration.ofHours(n).toNanos()));
+      DriverGroup large =
+          group(
+              query("large"),
+              new Pipeline(2).then(_ -> new PagesSource(Stream.generate(computing).iterator())));
+      DriverGroup rival = reporting(job("rival", 1), new LinkedBlockingQueue<>());
+      long start = System.nanoTime();
+      large.start(pool);
+      rival.start(pool);
+
+      inBackground.acquire(40);
+
+      // These 400 ms need 1.6 s, less what the two threads may take on credit.
+      assertThat(Duration.ofNanos(System.nanoTime() - start))
+          .isGreaterThan(Duration.ofMillis(1300));
+      large.done().cancel(false);
+      rival.done().cancel(false);
     }
   }
 

@@ -186,7 +186,8 @@ public final class TableAlterations {
     scope
         .transaction()
         .changeTables()
-        .columnsOf(before.name()).add(stored(new Queries(scope).binder().settleDefault(column)));
+        .columnsOf(before.name())
+        .add(stored(new Queries(scope).binder().settleDefault(column)));
     if (column.defaultSql() != null || column.notNull()) {
       new TableRewrites(scope).rewriteAll(before, table());
     }
@@ -331,7 +332,8 @@ public final class TableAlterations {
     scope
         .transaction()
         .changeTables()
-        .columnsOf(relation.tableName()).alter(name, stored(new Queries(scope).binder().settleDefault(changed)));
+        .columnsOf(relation.tableName())
+        .alter(name, stored(new Queries(scope).binder().settleDefault(changed)));
   }
 
   private void requireUnused(int position, SqlState state, String action) {

@@ -16,11 +16,9 @@ import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Colleagues;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import org.junit.jupiter.api.AutoClose;
@@ -171,20 +169,19 @@ class LostCoordinatorTest {
       var _ = forwardAndHold(() -> second.run("CREATE VIEW late AS SELECT 1"));
       second.stopAnswering();
 
-      var statement = new FutureTask<>(() -> first.run("EXPLAIN TABLE late"), null);
-      Thread thread = Thread.ofPlatform().start(statement);
-      await().atMost(Duration.ofMinutes(1)).until(() -> statement.isDone() || isSettling(thread));
+      var statement =
+          CompletableFuture.runAsync(
+              () -> first.run("EXPLAIN TABLE late"), Thread::startVirtualThread);
+      await()
+          .during(Duration.ofSeconds(2))
+          .atMost(Duration.ofMinutes(1))
+          .until(() -> !statement.isDone());
       released.complete(null);
 
       assertThat(statement).succeedsWithin(Duration.ofMinutes(1));
     } finally {
       released.complete(null);
     }
-  }
-
-  private static boolean isSettling(Thread thread) {
-    return Arrays.stream(thread.getStackTrace())
-        .anyMatch(frame -> frame.getMethodName().equals("settleAfter"));
   }
 
   @Test
