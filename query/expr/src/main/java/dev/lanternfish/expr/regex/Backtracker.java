@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -35,6 +36,12 @@ final class Backtracker {
 
   boolean isFoundIn(String text) {
     return withinStack(pattern.matcher(metered(text))::find);
+  }
+
+  /** Tells of an offset whether a match starts there. */
+  IntPredicate starts(String text) {
+    Matcher matcher = matcher(metered(text));
+    return start -> withinStack(matcher.region(start, text.length())::lookingAt);
   }
 
   /** From an offset, the next match. */

@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.regex;
 
 import com.google.common.base.Ascii;
+import com.google.common.collect.ImmutableSet;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import java.util.HexFormat;
@@ -45,21 +46,32 @@ final class Characters {
     return "\\x{" + Integer.toHexString(c) + "}";
   }
 
-  String read() {
+  PatternPiece read() {
     if (in.accept(".")) {
-      return options.stopsAtLines() ? "[^\\n]" : ".";
+      return anyOf(options.stopsAtLines() ? "[^\\n]" : ".");
     }
     if (in.accept("[")) {
-      return bracket();
+      return anyOf(bracket());
     }
     Matcher shorthand = in.accept(SHORTHAND);
-    return shorthand == null ? single(character()) : shorthand(shorthand.group(1));
+    return shorthand == null ? single(character()) : anyOf(shorthand(shorthand.group(1)));
+  }
+
+  private static PatternPiece anyOf(String members) {
+    return PatternPiece.character(members, Literals.UNKNOWN);
   }
 
   /** One character, in each case that the options allow. */
-  String single(int c) {
+  PatternPiece single(int c) {
     String others = otherCases(c, c);
-    return others.isEmpty() ? literal(c) : "[" + literal(c) + others + "]";
+    String written = others.isEmpty() ? literal(c) : "[" + literal(c) + others + "]";
+    if (Character.getType(c) == Character.SURROGATE) {
+      return anyOf(written);
+    }
+    // The search for literals knows the cases of ASCII letters, and no others.
+    IntStream cases = c > Ascii.MAX && options.ignoresCase() ? IntStream.of(c, Character.toLowerCase(c), Character.toUpperCase(c)) : IntStream.of(c);
+    return PatternPiece.character(
+        written, Literals.of(cases.mapToObj(Character::toString).collect(ImmutableSet.toImmutableSet())));
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.lanternfish.expr.regex;
 
 import java.util.List;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 
 /**
@@ -15,7 +16,8 @@ record PatternPiece(
     long size,
     Preference preference,
     boolean mayBeEmpty,
-    boolean oneCharacter) {
+    boolean oneCharacter,
+    Literals literals) {
   /** Counted repeats are expanded, so nested ones multiply the size of the program. */
   private static final long MAX_SIZE = 20_000;
 
@@ -29,16 +31,16 @@ record PatternPiece(
     SHORTEST
   }
 
-  static PatternPiece character(String text) {
-    return new PatternPiece(text, text, 1, Preference.NONE, false, true);
+  static PatternPiece character(String text, Literals literals) {
+    return new PatternPiece(text, text, 1, Preference.NONE, false, true, literals);
   }
 
   static PatternPiece backreference(String text) {
-    return new PatternPiece(text, text, 1, Preference.NONE, false, false);
+    return new PatternPiece(text, text, 1, Preference.NONE, false, false, Literals.UNKNOWN);
   }
 
   static PatternPiece constraint(String linear, String backtracking) {
-    return new PatternPiece(linear, backtracking, 0, Preference.NONE, true, false);
+    return new PatternPiece(linear, backtracking, 0, Preference.NONE, true, false, Literals.EMPTY);
   }
 
   static PatternPiece sequence(List<PatternPiece> pieces) {
@@ -50,16 +52,16 @@ record PatternPiece(
             .filter(each -> each != Preference.NONE)
             .findFirst()
             .orElse(Preference.NONE),
-        pieces.stream().allMatch(PatternPiece::mayBeEmpty));
+        pieces.stream().allMatch(PatternPiece::mayBeEmpty), Literals::sequence);
   }
 
   static PatternPiece choice(List<PatternPiece> pieces) {
     return join(
-        pieces, "|", Preference.LONGEST, pieces.stream().anyMatch(PatternPiece::mayBeEmpty));
+        pieces, "|", Preference.LONGEST, pieces.stream().anyMatch(PatternPiece::mayBeEmpty), Literals::choice);
   }
 
   private static PatternPiece join(
-      List<PatternPiece> pieces, String separator, Preference preference, boolean mayBeEmpty) {
+      List<PatternPiece> pieces, String separator, Preference preference, boolean mayBeEmpty, Function<List<Literals>, Literals> literals) {
     long size = pieces.stream().mapToLong(PatternPiece::size).sum();
     if (size > MAX_SIZE) {
       throw RegexSyntax.tooComplex();
@@ -71,7 +73,8 @@ record PatternPiece(
         preference,
         mayBeEmpty,
         (pieces.size() == 1 || !separator.isEmpty())
-            && pieces.stream().allMatch(PatternPiece::oneCharacter));
+            && pieces.stream().allMatch(PatternPiece::oneCharacter),
+ literals.apply(pieces.stream().map(PatternPiece::literals).toList()));
   }
 
   PatternPiece grouped(String opening) {
@@ -81,7 +84,7 @@ record PatternPiece(
         size + 1,
         preference,
         mayBeEmpty,
-        oneCharacter);
+        oneCharacter, literals);
   }
 
   PatternPiece repeated(String quantifier, int copies, Preference outer, boolean optional) {
@@ -91,6 +94,6 @@ record PatternPiece(
         size * Math.max(1, copies),
         outer,
         mayBeEmpty || optional,
-        false);
+        false, optional ? Literals.UNKNOWN : literals.repeated());
   }
 }

@@ -17,6 +17,7 @@ import io.airlift.slice.Slices;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -62,6 +63,8 @@ public final class Regex {
   private final Supplier<Automaton> asciiAutomaton;
   private final Supplier<Automaton> fullAutomaton;
   private int uses;
+  private final @Nullable LiteralSearch required;
+  private final @Nullable LiteralSearch starts;
   private final @Nullable Pattern linear;
 
   /** A class such as {@code \w} takes a millisecond to compile in full, so that is put off. */
@@ -95,6 +98,9 @@ public final class Regex {
     mirror = Suppliers.memoize(() -> new Backtracker(new RegexSyntax(options, true)));
     syntax = parsed;
     backtracker = Suppliers.memoize(() -> new Backtracker(parsed));
+    Literals literals = parsed.whole().literals();
+    required = LiteralSearch.of(literals.required(), options.ignoresCase()).orElse(null);
+    starts = LiteralSearch.of(literals.starts(), options.ignoresCase()).orElse(null);
     String written = parsed.whole().linear();
     String forAscii = CharacterClasses.writtenOut(written, Ascii.MAX);
     int preference = prefersShortest() ? 0 : Pattern.LONGEST_MATCH;
@@ -139,15 +145,32 @@ public final class Regex {
   }
 
   public boolean isFoundIn(Slice bytes) {
+    if (lacksLiterals(bytes)) {
+      return false;
+    }
     Automaton automaton = automatonFor(bytes);
     if (automaton != null) {
       return automaton.isFoundIn(bytes);
     }
     String text = bytes.toStringUtf8();
     Pattern pattern = linearFor(text);
-    return pattern == null
-        ? backtracker.get().isFoundIn(text)
-        : pattern.matcher(stoppable(text)).find();
+    if (pattern != null) {
+      return pattern.matcher(stoppable(text)).find();
+    }
+    if (starts == null) {
+      return backtracker.get().isFoundIn(text);
+    }
+    IntPredicate startsMatch = backtracker.get().starts(text);
+    return starts.anyPlace(
+        bytes,
+        () -> {
+          Place place = new Place(text, bytes);
+          return offset -> startsMatch.test(place.charsBefore(offset));
+        });
+  }
+
+  private boolean lacksLiterals(Slice text) {
+    return required != null && !required.findsAny(text);
   }
 
   /**
@@ -200,6 +223,9 @@ public final class Regex {
 
   /** From an offset, the next match. RE2 finds the longest or the first, but not the shortest. */
   private IntFunction<Optional<Match>> search(Slice bytes) {
+    if (lacksLiterals(bytes)) {
+      return _ -> Optional.empty();
+    }
     Automaton automaton = automatonFor(bytes);
     if (automaton != null && syntax.firstMatchIsBest()) {
       return automaton.search(bytes);

@@ -61,7 +61,6 @@ final class RegexSyntax {
                     .body()
                     .codePoints()
                     .mapToObj(characters::single)
-                    .map(PatternPiece::character)
                     .toList())
             : alternatives(0);
     if (!options.literal() && !in.atEnd()) {
@@ -179,7 +178,7 @@ final class RegexSyntax {
     }
     Matcher opening = in.accept(OPENING);
     return opening == null
-        ? quantified(PatternPiece.character(characters.read()), false)
+        ? quantified(characters.read(), false)
         : group(opening.group(), depth);
   }
 
