@@ -34,6 +34,7 @@ public final class PlannedQuery {
   private final Function<ProxySite.LookUp, List<ProxySite>> proxySites;
   private final List<Query> logical;
   private final BiFunction<Phase, Query, PlannedQuery> parts;
+  private final Estimator estimator;
   private final Supplier<Estimator> sampling;
   private final BiFunction<Phase, UnaryOperator<Rel>, PlannedQuery> resume;
 
@@ -45,10 +46,12 @@ public final class PlannedQuery {
       Function<ProxySite.LookUp, List<ProxySite>> proxySites,
       List<Query> logical,
       BiFunction<Phase, Query, PlannedQuery> parts,
+      Estimator estimator,
       Supplier<Estimator> sampling,
       BiFunction<Phase, UnaryOperator<Rel>, PlannedQuery> resume) {
     this.logical = logical;
     this.parts = parts;
+    this.estimator = estimator;
     this.sampling = sampling;
     this.proxySites = proxySites;
     this.resume = resume;
@@ -77,6 +80,11 @@ public final class PlannedQuery {
     return parts.apply(after, query);
   }
 
+  /** The one that the plan was made with. */
+  Estimator estimator() {
+    return estimator;
+  }
+
   /** For a part of the plan. It reads samples of the tables. */
   Estimate sizeOf(Rel part) {
     return sampling.get().of(part);
@@ -97,6 +105,7 @@ public final class PlannedQuery {
         proxySites,
         logical,
         parts,
+        estimator,
         sampling,
         resume.andThen(decided -> decided.shownAs(other)));
   }
@@ -159,7 +168,7 @@ public final class PlannedQuery {
   }
 
   private PlannedQuery withReport(Function<StoredShares, CallReport> other) {
-    return new PlannedQuery(plan, text, sites, other, proxySites, logical, parts, sampling, resume);
+    return new PlannedQuery(plan, text, sites, other, proxySites, logical, parts, estimator, sampling, resume);
   }
 
   /**

@@ -239,6 +239,7 @@ public final class Planner {
                 Collections.nCopies(phase.ordinal() + 2, part),
                 null,
                 new Pipeline(context, estimator, Demand.ALL, smallRows)),
+        estimator,
         sampling,
         resume);
   }

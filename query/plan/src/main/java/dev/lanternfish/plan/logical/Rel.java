@@ -79,8 +79,18 @@ public sealed interface Rel {
    * leaves out.
    *
    * @param secret whether it stands on a view whose tables the user may not read
+   * @param counted what counting has shown of its rows, or null if they may not be counted
    */
-  record Barrier(Rel input, boolean secret) implements Unary {}
+  record Barrier(Rel input, boolean secret, @Nullable RowCount counted) implements Unary {
+    public Barrier(Rel input, boolean secret) {
+      this(input, secret, null);
+    }
+  }
+
+  /** Bounds on a number of rows. They only guide estimates. */
+  record RowCount(long least, long most) {
+    public static final RowCount UNKNOWN = new RowCount(0, Long.MAX_VALUE);
+  }
 
   /** As {@link dev.lanternfish.plan.RowIds}. */
   record Numbered(Rel input, Variable id) implements Unary {}

@@ -76,7 +76,7 @@ record NodeMapper(
               terms.apply(first.count()),
               first.withTies());
       case Rel.Numbered numbered -> new Rel.Numbered(input, definitions.apply(numbered.id()));
-      case Rel.Barrier barrier -> new Rel.Barrier(input, barrier.secret());
+      case Rel.Barrier barrier -> new Rel.Barrier(input, barrier.secret(), barrier.counted());
       case Rel.Limit limit ->
           new Rel.Limit(input, limit.offset(), limit.count(), limit.passesDemand());
       case Rel.Cutoff cutoff ->

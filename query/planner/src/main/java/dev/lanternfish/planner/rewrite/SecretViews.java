@@ -48,7 +48,22 @@ public final class SecretViews {
     return IndexMarks.allNodes(plan).anyMatch(SecretViews::hasSubqueriesAbove)
         ? IndexMarks.everywhere(
             plan, node -> hasSubqueriesAbove(node) ? guarded((Rel.Compute) node, folder) : node)
-        : plan;
+        : countable(plan);
+  }
+
+  /**
+   * With no subquery in a view's select list, all that stands outside the barriers is the reader's
+   * own. So they could count the rows of the outermost ones themselves.
+   */
+  private static Rel countable(Rel plan) {
+    return IndexMarks.allNodes(plan).noneMatch(SecretViews::isSecret)
+        ? plan
+        : IndexMarks.everywhere(
+            plan,
+            node ->
+                node instanceof Rel.Barrier view && view.secret()
+                    ? new Rel.Barrier(view.input(), true, Rel.RowCount.UNKNOWN)
+                    : node);
   }
 
   private static boolean hasSubqueriesAbove(Rel node) {

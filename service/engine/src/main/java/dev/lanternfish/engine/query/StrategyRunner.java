@@ -188,6 +188,7 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
   private List<Strategy> neverRefuted(Consumer<String> remarks) {
     return List.of(
         new StatementEstimates(this, remarks),
+        new ViewCounts(scope, this),
         new SameRowsForBatches(this),
         new IndexStrategy(scope, this, remarks),
         new RecallJoin(this, remarks));
