@@ -24,8 +24,8 @@ public interface Submitter {
     return false;
   }
 
-  /** The most workers that a scan which feeds the coordinator may grow to. */
-  default int mostScanningWorkers() {
+  /** The most workers that a scan of so many rows, which feeds the coordinator, may grow to. */
+  default int mostScanningWorkers(long rows) {
     return Integer.MAX_VALUE;
   }
 

@@ -1,5 +1,9 @@
 package dev.lanternfish.scheduler.piece;
 
+import dev.lanternfish.store.Requests;
+import java.util.Iterator;
+import com.google.common.collect.Maps;
+import com.google.common.collect.ImmutableMap;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lanternfish.calls.outcomes.OutcomeSeries;
@@ -27,7 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class PieceLog {
   private static final Logger LOG = LoggerFactory.getLogger(PieceLog.class);
 
-  /** Past this many, the segments are merged, so that a successor reads few. */
+  /** Past this many, the newest segments are merged, so that a successor reads few. */
   private static final int MAX_SEGMENTS = 16;
 
   /**
@@ -40,6 +44,19 @@ public final class PieceLog {
     Segment {
       outcomes = requireNonNullElse(outcomes, List.of());
     }
+
+    /** Takes them oldest first. */
+    static Segment merging(List<Segment> parts) {
+      List<Piece> pieces = new ArrayList<>();
+      Map<String, Integer> dealt = new HashMap<>();
+      Map<String, OutcomeSeries> outcomes = new LinkedHashMap<>();
+      for (Segment part : parts) {
+        pieces.addAll(part.pieces);
+        dealt.putAll(part.dealt);
+        part.outcomes.forEach(series -> series.mergeInto(outcomes));
+      }
+      return new Segment(pieces, dealt, List.copyOf(outcomes.values()));
+    }
   }
 
   private final ObjectStore store;
@@ -47,10 +64,9 @@ public final class PieceLog {
   private final int resumes;
   private final Consumer<List<String>> link;
   private final Object writing = new Object();
-  private final List<Piece> pieces = new ArrayList<>();
-  private final Map<String, Integer> dealt = new HashMap<>();
-  private final Map<String, OutcomeSeries> outcomes = new LinkedHashMap<>();
-  private List<String> segments;
+
+  /** By their keys, oldest first. */
+  private volatile ImmutableMap<String, Segment> segments;
 
   /**
    * Reads what earlier runs recorded.
@@ -70,8 +86,8 @@ public final class PieceLog {
     this.folder = folder;
     this.resumes = resumes;
     this.link = link;
-    this.segments = segments;
-    segments.forEach(key -> add(read(key)));
+    Iterator<Segment> read = Requests.map(segments, this::read).iterator();
+    this.segments = Maps.toMap(segments, _ -> read.next());
   }
 
   public String folder() {
@@ -83,19 +99,23 @@ public final class PieceLog {
   }
 
   /** A stage's pieces, newest first. RESUME tries failed rows again, so it drops their pieces. */
-  public synchronized List<Piece> pieces(String stage) {
-    return pieces.reversed().stream()
+  public List<Piece> pieces(String stage) {
+    return whole().pieces().reversed().stream()
         .filter(piece -> piece.stage().equals(stage))
         .filter(piece -> piece.resumes() == resumes || piece.failedRows().isEmpty())
         .toList();
   }
 
-  public synchronized int dealt(String stage) {
-    return dealt.getOrDefault(stage, 0);
+  public int dealt(String stage) {
+    return whole().dealt().getOrDefault(stage, 0);
   }
 
-  public synchronized List<OutcomeSeries> outcomes() {
-    return List.copyOf(outcomes.values());
+  public List<OutcomeSeries> outcomes() {
+    return whole().outcomes();
+  }
+
+  private Segment whole() {
+    return Segment.merging(segments.values().asList());
   }
 
   /** If it throws, the pieces may or may not count, and may be recorded again. */
@@ -107,34 +127,39 @@ public final class PieceLog {
   }
 
   private void append(Segment added) {
-    List<String> replaced = segments.size() < MAX_SEGMENTS ? List.of() : segments;
+    List<String> keys = segments.keySet().asList();
+    List<Segment> parts = new ArrayList<>(segments.values());
+    parts.add(added);
+    int kept = keys.size() < MAX_SEGMENTS ? keys.size() : firstToMerge(parts);
+    Segment merged = Segment.merging(parts.subList(kept, parts.size()));
     String key = folder + "pieces-" + UUID.randomUUID();
-    store.put(key, Sealed.write(replaced.isEmpty() ? added : allAnd(added)));
-    List<String> linked = new ArrayList<>(segments.subList(replaced.size(), segments.size()));
-    linked.add(key);
-    link.accept(linked);
+    store.put(key, Sealed.write(merged));
+    ImmutableMap<String, Segment> linked =
+        ImmutableMap.<String, Segment>builder()
+            .putAll(segments.entrySet().asList().subList(0, kept))
+            .put(key, merged)
+            .buildOrThrow();
+    link.accept(linked.keySet().asList());
     segments = linked;
-    add(added);
     try {
-      store.deleteAll(List.copyOf(replaced));
+      store.deleteAll(keys.subList(kept, keys.size()));
     } catch (StoreException e) {
       LOG.debug("Left merged segments to the collector: {}", e.getMessage());
     }
   }
 
-  private synchronized Segment allAnd(Segment added) {
-    Map<String, Integer> allDealt = new HashMap<>(dealt);
-    allDealt.putAll(added.dealt());
-    return new Segment(
-        Stream.concat(pieces.stream(), added.pieces().stream()).toList(),
-        allDealt,
-        Stream.concat(outcomes.values().stream(), added.outcomes().stream()).toList());
-  }
-
-  private synchronized void add(Segment segment) {
-    pieces.addAll(segment.pieces());
-    dealt.putAll(segment.dealt());
-    segment.outcomes().forEach(series -> series.mergeInto(outcomes));
+  /**
+   * The newest half is merged, and each earlier segment that is at most twice the size of what
+   * follows it. So a piece is written only a few times, however long the job.
+   */
+  private static int firstToMerge(List<Segment> parts) {
+    int first = parts.size();
+    long pieces = 0;
+    while (first > MAX_SEGMENTS / 2
+        || (first > 0 && parts.get(first - 1).pieces().size() <= 2 * pieces)) {
+      pieces += parts.get(--first).pieces().size();
+    }
+    return first;
   }
 
   /** The pieces of a segment that is lost, as all are in a restored store, are done again. */

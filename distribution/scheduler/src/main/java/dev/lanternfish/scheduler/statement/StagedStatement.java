@@ -73,6 +73,10 @@ final class StagedStatement implements Execution {
 
   private final StagedPlan plan;
   private final Map<Integer, PieceStage> stages = new TreeMap<>();
+
+  /** Kept up as pieces finish, since a job may have tens of thousands. */
+  private final TaskTally finished;
+
   private final Map<Peer, Long> restingUntilNanos = new HashMap<>();
   private final Semaphore news = new Semaphore(0);
   private @Nullable Recorder recorder;
@@ -97,6 +101,7 @@ final class StagedStatement implements Execution {
     this.failures = new FailureLimit(submitter);
     this.log = log;
     plan = StagedPlan.of(statement.plan);
+    finished = new TaskTally(statement.plan);
     statement.cancelled.thenRunAsync(this::stopPieces, Thread::startVirtualThread);
   }
 
@@ -227,6 +232,7 @@ final class StagedStatement implements Execution {
       stage = newStage(input, earlier);
     }
     Coverage coverage = stage.coverage;
+    coverage.finished().forEach(piece -> finished.add(fragment.id(), piece));
     if (!coverage.finished().isEmpty()) {
       LOG.info(
           "query {}: fragment {} keeps {} pieces, with {} of {} rows",
@@ -363,6 +369,7 @@ final class StagedStatement implements Execution {
     stage.open.remove(open);
     Piece piece = open.finished(stage.input.key, log == null ? 0 : log.resumes(), report);
     stage.coverage.finish(piece);
+    finished.add(stage.input.fragment.id(), piece);
     storeTrouble.pieceFinished();
     if (recorder != null) {
       recorder.add(piece);
@@ -424,11 +431,8 @@ final class StagedStatement implements Execution {
 
   private synchronized TaskTally tally() {
     TaskTally tally = new TaskTally(statement.plan);
-    stages.forEach(
-        (id, stage) -> {
-          stage.coverage.finished().forEach(piece -> tally.add(id, piece));
-          stage.open.forEach(piece -> tally.add(piece.placement.report()));
-        });
+    tally.addPieces(finished);
+    openPieces().forEach(piece -> tally.add(piece.placement.report()));
     return tally;
   }
 

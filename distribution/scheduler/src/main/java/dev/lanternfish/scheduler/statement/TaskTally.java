@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.statement;
 
+import java.util.ArrayList;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CopiedFailures;
 import dev.lanternfish.core.model.SiteOutcomes;
@@ -28,7 +29,7 @@ final class TaskTally {
   private final Set<Integer> answeredSites = new HashSet<>();
   private final Map<Integer, Long> failedBySite = new HashMap<>();
 
-  private final CopiedFailures inCopies = new CopiedFailures(Integer.MAX_VALUE);
+  private final List<SiteOutcomes.CopiedFailure> inCopies = new ArrayList<>();
 
   TaskTally(DistributedPlan plan) {
     rowsByNode =
@@ -55,6 +56,18 @@ final class TaskTally {
     add(fragment, piece.rowsByNode(), piece.writtenRows(), piece.failedRows());
   }
 
+  /** Takes one that has only finished pieces. */
+  void addPieces(TaskTally finished) {
+    answers += finished.answers;
+    metTimeWord |= finished.metTimeWord;
+    add(new SiteOutcomes(finished.answeredSites, finished.failedBySite, finished.inCopies));
+    List<List<Long>> rows = finished.rowsByNode();
+    for (int fragment = 0; fragment < rows.size(); fragment++) {
+      add(fragment, rows.get(fragment), 0, Map.of());
+    }
+    add(0, List.of(), finished.writtenRows, finished.failedRows);
+  }
+
   private void add(int fragment, List<Long> rows, long written, Map<Answer.Reason, Long> failed) {
     for (int node = 0; node < rows.size(); node++) {
       rowsByNode.get(fragment)[node] += rows.get(node);
@@ -66,7 +79,7 @@ final class TaskTally {
   private void add(SiteOutcomes sites) {
     answeredSites.addAll(sites.answered());
     sites.failedRows().forEach((site, rows) -> failedBySite.merge(site, rows, Long::sum));
-    sites.inCopies().forEach(inCopies::add);
+    inCopies.addAll(sites.inCopies());
   }
 
   long bufferedBytes() {
@@ -101,7 +114,9 @@ final class TaskTally {
   Map<Answer.Reason, Long> failedRows() {
     Map<Answer.Reason, Long> once = new EnumMap<>(Answer.Reason.class);
     once.putAll(failedRows);
-    inCopies.repeatedRows().forEach((reason, rows) -> once.merge(reason, -rows, Long::sum));
+    var copies = new CopiedFailures(Integer.MAX_VALUE);
+    inCopies.forEach(copies::add);
+    copies.repeatedRows().forEach((reason, rows) -> once.merge(reason, -rows, Long::sum));
     return once;
   }
 

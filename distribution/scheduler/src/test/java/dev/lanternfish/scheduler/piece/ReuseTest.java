@@ -1,5 +1,8 @@
 package dev.lanternfish.scheduler.piece;
 
+import dev.lanternfish.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -180,6 +183,28 @@ class ReuseTest {
     assertThat(store.list("jobs/")).hasSameSizeAs(segments);
     assertThat(open(0).pieces("stage")).isEqualTo(pieces.reversed());
     assertThat(open(0).dealt("stage")).isEqualTo(40);
+  }
+
+  /** Merging the whole log each time wrote each of these pieces a hundred times. */
+  @Test
+  void aLongJobWritesEachPieceOnlyAFewTimes() {
+    var random = new Random(64);
+    List<Piece> pieces = new ArrayList<>();
+    PieceLog log = open(0);
+    long writtenBytes = 0;
+    for (int record = 0; record < 3000; record++) {
+      int before = pieces.size();
+      random.ints(random.nextInt(8)).forEach(_ -> pieces.add(piece(pieces.size(), 0, Map.of())));
+      log.record(pieces.subList(before, pieces.size()), Map.of("stage", record), List.of());
+      writtenBytes += store.get(segments.getLast()).orElseThrow().length;
+      assertThat(segments).hasSizeLessThanOrEqualTo(16);
+      log = random.nextInt(500) == 0 ? open(0) : log;
+    }
+
+    assertThat(open(0).pieces("stage")).isEqualTo(pieces.reversed());
+    assertThat(open(0).dealt("stage")).isEqualTo(2999);
+    assertThat(writtenBytes)
+        .isLessThan(12 * store.list("jobs/").stream().mapToLong(ObjectStore.Listed::size).sum());
   }
 
   @Test

@@ -48,10 +48,11 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
 
   /** Submits a plan that only serves another. */
   private record Aside(Submitter main) implements Submitter {
-    /**
-     * A sample reads a whole table's texts. With every worker at it, the store serves no one else.
-     */
+    /** Many analysts take samples at once, so each keeps to a few workers. */
     private static final int SAMPLING_WORKERS = 8;
+
+    /** Or to one for so many rows, which it gets through in a few seconds. */
+    private static final long ROWS_PER_WORKER = 10_000_000;
 
     @Override
     public boolean isFresh() {
@@ -69,8 +70,8 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
     }
 
     @Override
-    public int mostScanningWorkers() {
-      return SAMPLING_WORKERS;
+    public int mostScanningWorkers(long rows) {
+      return Math.clamp(rows / ROWS_PER_WORKER, SAMPLING_WORKERS, Integer.MAX_VALUE);
     }
   }
 
