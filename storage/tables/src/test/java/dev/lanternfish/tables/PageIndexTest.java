@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import java.util.function.IntFunction;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
@@ -94,6 +95,39 @@ class PageIndexTest {
   @Test
   void anyRowsOfOurFilesAreReadAsInAFullScan() {
     assertSelectionsMatch(TICKETS, TICKETS.table().source(), 12);
+  }
+
+  /** Such texts have a decoder of their own. Some begin in a dictionary, which then fills up. */
+  @Test
+  void anyRowsOfTextsWithoutNullsAreReadAsWritten() {
+    Warehouse texts = new Warehouse(new InMemoryStore());
+    texts.create(
+        "",
+        column("even", SqlType.TEXT),
+        column("uneven", SqlType.TEXT),
+        column("repeated_at_first", SqlType.TEXT),
+        column("mostly_empty", SqlType.TEXT));
+    Random random = new Random(2);
+    IntFunction<String> text =
+        length -> {
+          byte[] bytes = new byte[length];
+          random.nextBytes(bytes);
+          return HexFormat.of().formatHex(bytes);
+        };
+    List<List<Object>> written =
+        IntStream.range(0, 50_000)
+            .mapToObj(
+                id ->
+                    row(
+                        text.apply(20),
+                        text.apply(random.nextInt(id % 9_001 == 7 ? 400_000 : 1 + id / 1_000)),
+                        id < 20_000 ? "é" + random.nextInt(300) : text.apply(40),
+                        id / 17_000 == 1 ? text.apply(50) : ""))
+            .toList();
+    texts.insert(written);
+
+    assertThat(texts.read().equals(written)).isTrue();
+    assertSelectionsMatch(texts, texts.table().source(), 12);
   }
 
   @Test

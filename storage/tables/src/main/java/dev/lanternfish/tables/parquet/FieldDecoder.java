@@ -41,7 +41,10 @@ interface FieldDecoder {
       Function<PrimitiveField, ChunkPages> pages,
       AggregatedMemoryContext memory) {
     if (field instanceof PrimitiveField leaf) {
-      return new Leaf(leaf, pages.apply(leaf), memory);
+      ChunkPages own = pages.apply(leaf);
+      return ours && PlainTextDecoder.reads(leaf, own.chunk())
+          ? new PlainTextDecoder(leaf, own, memory.newLocalMemoryContext("dictionary"))
+          : new Leaf(leaf, own, memory);
     }
     if (ours
         && field.getType() instanceof ArrayType
