@@ -12,9 +12,22 @@ A plan told the size of the whole table ([Z3560](bugs/fixed/Z3560-plan-tells-a-t
 | Run a plan that is made without statistics | A large table could be broadcast. Not built |
 | Show no tree | The reader could not see where the calls are. Not built |
 | **Show a plan that is made from the same figures for every table, and run another** | Chosen. EXPLAIN says so. Such a statement is planned twice |
-| The same, and run the owner's plan, with ranges | It would mend [Z3384](bugs/Z3384-readers-join-holds-the-large-side.md). But the order of a join's rows shows which side was held, so [Z2616](bugs/fixed/Z2616-join-order-tells-a-hidden-value.md) would be back. Not built |
+| The same, and run the owner's plan, with ranges | It would mend [Z3384](bugs/fixed/Z3384-readers-join-holds-the-large-side.md). But the order of a join's rows shows which side was held, so [Z2616](bugs/fixed/Z2616-join-order-tells-a-hidden-value.md) would be back. Not built |
 
 The plan that runs still depends on the table's size, and so do a query's time and the order of unsorted rows.
+
+## Joins
+Without ranges, a join could hold its large side ([Z3384](bugs/fixed/Z3384-readers-join-holds-the-large-side.md)).
+
+| option | verdict |
+|---|---|
+| Let the join operator swap its sides | Too late: the large side has been broadcast by then, and the order of several joins is fixed. Not built |
+| Use the ranges only for some conditions | Any use of a hidden bound can be found by halving. Not built |
+| **Count first, and plan again** | Chosen. `CountedViews` runs `count(*)` under a LIMIT on the view with the reader's own conditions. The reader could run that query, so whatever the plan then shows, they could have known |
+
+A count costs a scan, so it is made only while no side of a join is known to be small: up to 100,000 rows, and then up to 5 million.
+Only the outermost views are counted. None is if a view has a subquery in its select list, since that stands above the barrier and may read what the reader may not.
+Nor is a view that groups, sorts, calls a model or joins two large tables, since its count would cost as much as the view. Such joins still go by blind estimates.
 
 ## Missing answers
 Superseded by [calls and errors behind a barrier](behind-a-barrier.md).

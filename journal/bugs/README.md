@@ -305,7 +305,7 @@ Costs that it does not meet are in each entry, and in the [changelog](../../CHAN
 
 **Most fixes since 0.4.0 (87087111) have no measured cost.** Where neither an entry nor the design that it links to gives a figure, no measurement was recorded: take its cost in time, memory and calls as not measured.
 That does not mean that it is free. A cost without a figure, such as "one more read" or "nothing", is no measurement either. Most [benchmarks](../../docs/internals/benchmarks.md) have no figure from after these fixes. [The reference job and 50 writers](../closing-checks-of-0.5.0.md#cost) do.
-What a fix now refuses is among the changelog's steps. Measured costs include those of [full refreshes](fixed/Z3383-full-refresh-is-slow.md), [joins through views](Z3384-readers-join-holds-the-large-side.md),
+What a fix now refuses is among the changelog's steps. Measured costs include those of [full refreshes](fixed/Z3383-full-refresh-is-slow.md), [joins through views](fixed/Z3384-readers-join-holds-the-large-side.md),
 [rare matches under a LIMIT](Z3804-rare-matches-one-call-at-a-time.md), [replacements on a lone worker](fixed/Z3140-replacements-lost-with-their-writer.md), [token limits](../token-limits.md#open-requests) and [commits](../earlier-benchmarks.md#a-fed-table).
 
 ## Changed tests of 0.5.0
