@@ -24,7 +24,7 @@ SET enable_seqscan = on
 ALTER ROLE reference RESET ALL
 SELECT current_time
 SELECT regexp_match('123', '(\d+)+')
-SELECT repeat('a', 5000) ~ '(?=a)a*a*a*b'
+SELECT ('b' || repeat('a', 5000)) ~ '(?=a)a*a*a*b'
 SELECT ARRAY['tickets'::regclass]::text
 SELECT (ARRAY[1, 2])[1:2][1:1]
 SELECT regexp_match('ab', '(?:a|ab)??(b?)')
