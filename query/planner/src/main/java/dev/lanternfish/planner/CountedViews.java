@@ -1,6 +1,7 @@
 package dev.lanternfish.planner;
 
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
@@ -9,7 +10,6 @@ import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.cost.Estimator;
-import dev.lanternfish.plan.Limit;
 import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -98,7 +98,8 @@ public final class CountedViews {
   }
 
   private static boolean streams(Rel node) {
-    return Rels.terms(node).stream().noneMatch(term -> Terms.hasCalls(term) || Terms.isVolatile(term) || Terms.draws(term))
+    return Rels.terms(node).stream()
+            .noneMatch(term -> Terms.hasCalls(term) || Terms.isVolatile(term) || Terms.draws(term))
         && switch (node) {
           case Rel.Scan scan -> scan.source() instanceof ScanSource.Table;
           case Rel.Limit limit -> limit.count() == Limit.ALL;

@@ -168,7 +168,8 @@ public final class PlannedQuery {
   }
 
   private PlannedQuery withReport(Function<StoredShares, CallReport> other) {
-    return new PlannedQuery(plan, text, sites, other, proxySites, logical, parts, estimator, sampling, resume);
+    return new PlannedQuery(
+        plan, text, sites, other, proxySites, logical, parts, estimator, sampling, resume);
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables;
 
-import java.util.function.IntFunction;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
@@ -31,6 +30,7 @@ import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.text.Loss;
 import io.trino.spi.connector.SourcePage;
+import java.math.BigDecimal;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -38,6 +38,7 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Random;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -128,6 +129,43 @@ class PageIndexTest {
 
     assertThat(texts.read().equals(written)).isTrue();
     assertSelectionsMatch(texts, texts.table().source(), 12);
+  }
+
+  /** So do numbers. Their codes are of many widths, in runs and packed, before plain pages. */
+  @Test
+  void anyRowsOfNumbersWithoutNullsAreReadAsWritten() {
+    Warehouse numbers = new Warehouse(new InMemoryStore());
+    numbers.create(
+        "",
+        column("constant", SqlType.BIGINT),
+        column("runs", SqlType.SMALLINT),
+        column("wider", SqlType.BIGINT),
+        column("plain", SqlType.INTEGER),
+        column("day", SqlType.DATE),
+        column("moment", SqlType.TIMESTAMP),
+        column("share", SqlType.DOUBLE),
+        column("cents", SqlType.numeric(7, 2)),
+        column("total", SqlType.numeric(18, 3)));
+    Random random = new Random(3);
+    List<List<Object>> written =
+        IntStream.range(0, 150_000)
+            .mapToObj(
+                id ->
+                    row(
+                        -7L,
+                        id / 700 % 2 == 0 ? (long) id / 90 : random.nextLong(-5, 5),
+                        id < 60_000 ? random.nextLong(1 + id / 9) << 40 : random.nextLong(),
+                        (long) random.nextInt(),
+                        random.nextLong(-1_000, 1_000),
+                        random.nextLong(-1L << 50, 1L << 50),
+                        id % 3 == 0 ? -0.0 : id < 40_000 ? Double.NaN : random.nextGaussian(),
+                        BigDecimal.valueOf(random.nextInt(-9_999_999, 9_999_999), 2),
+                        BigDecimal.valueOf(random.nextLong(-300, 300) << 48, 3)))
+            .toList();
+    numbers.insert(written);
+
+    assertThat(numbers.read().equals(written)).isTrue();
+    assertSelectionsMatch(numbers, numbers.table().source(), 12);
   }
 
   @Test

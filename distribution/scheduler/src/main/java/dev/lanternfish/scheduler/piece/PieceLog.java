@@ -1,25 +1,24 @@
 package dev.lanternfish.scheduler.piece;
 
-import dev.lanternfish.store.Requests;
-import java.util.Iterator;
-import com.google.common.collect.Maps;
-import com.google.common.collect.ImmutableMap;
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import dev.lanternfish.calls.outcomes.OutcomeSeries;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

@@ -69,7 +69,8 @@ final class ElasticStage {
     Reader reader = new Reader();
     reader.scout = stage.kind == Stage.Kind.SPARING;
     readers.put(first, reader);
-    allowedTasks = reader.scout ? 1 : statement.submitter.mostScanningWorkers(statement.splitRows());
+    allowedTasks =
+        reader.scout ? 1 : statement.submitter.mostScanningWorkers(statement.splitRows());
   }
 
   @Nullable Split nextSplit(Placement placement) {

@@ -1,6 +1,5 @@
 package dev.lanternfish.scheduler.statement;
 
-import java.util.ArrayList;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CopiedFailures;
 import dev.lanternfish.core.model.SiteOutcomes;
@@ -9,6 +8,7 @@ import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.protocol.Funnel;
 import dev.lanternfish.scheduler.protocol.Report;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;

@@ -1,8 +1,5 @@
 package dev.lanternfish.scheduler.piece;
 
-import dev.lanternfish.store.ObjectStore;
-import java.util.ArrayList;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -33,6 +30,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.TableWrite;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.tables.spi.WrittenFile;
 import io.airlift.slice.Slices;
@@ -40,9 +38,11 @@ import io.trino.spi.Page;
 import java.net.URI;
 import java.time.Duration;
 import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;

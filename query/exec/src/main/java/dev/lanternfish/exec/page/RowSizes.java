@@ -84,14 +84,26 @@ public final class RowSizes {
   public static long widest(Page page) {
     long bytes = 0;
     for (int column = 0; column < page.getChannelCount(); column++) {
-      Block block = page.getBlock(column);
-      long widest = Long.BYTES;
-      for (int row = varies(block) ? page.getPositionCount() : 0; row > 0; row--) {
-        widest = Math.max(widest, bytes(block, row - 1, row));
-      }
-      bytes += widest;
+      bytes += Math.max(Long.BYTES, widest(page.getBlock(column)));
     }
     return bytes;
+  }
+
+  private static long widest(Block block) {
+    int rows = varies(block) ? block.getPositionCount() : 0;
+    if (block instanceof VariableWidthBlock texts && rows > 0) {
+      int[] offsets = texts.getRawOffsets();
+      int longest = 0;
+      for (int i = texts.getRawArrayBase(), end = i + rows; i < end; i++) {
+        longest = Math.max(longest, offsets[i + 1] - offsets[i]);
+      }
+      return bytes(texts, 0, 1) - texts.getSliceLength(0) + longest;
+    }
+    long widest = 0;
+    for (int row = 0; row < rows; row++) {
+      widest = Math.max(widest, bytes(block, row, row + 1));
+    }
+    return widest;
   }
 
   /**

@@ -69,9 +69,13 @@ final class Characters {
       return anyOf(written);
     }
     // The search for literals knows the cases of ASCII letters, and no others.
-    IntStream cases = c > Ascii.MAX && options.ignoresCase() ? IntStream.of(c, Character.toLowerCase(c), Character.toUpperCase(c)) : IntStream.of(c);
+    IntStream cases =
+        c > Ascii.MAX && options.ignoresCase()
+            ? IntStream.of(c, Character.toLowerCase(c), Character.toUpperCase(c))
+            : IntStream.of(c);
     return PatternPiece.character(
-        written, Literals.of(cases.mapToObj(Character::toString).collect(ImmutableSet.toImmutableSet())));
+        written,
+        Literals.of(cases.mapToObj(Character::toString).collect(ImmutableSet.toImmutableSet())));
   }
 
   /**

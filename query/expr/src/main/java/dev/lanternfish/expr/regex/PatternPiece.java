@@ -52,16 +52,25 @@ record PatternPiece(
             .filter(each -> each != Preference.NONE)
             .findFirst()
             .orElse(Preference.NONE),
-        pieces.stream().allMatch(PatternPiece::mayBeEmpty), Literals::sequence);
+        pieces.stream().allMatch(PatternPiece::mayBeEmpty),
+        Literals::sequence);
   }
 
   static PatternPiece choice(List<PatternPiece> pieces) {
     return join(
-        pieces, "|", Preference.LONGEST, pieces.stream().anyMatch(PatternPiece::mayBeEmpty), Literals::choice);
+        pieces,
+        "|",
+        Preference.LONGEST,
+        pieces.stream().anyMatch(PatternPiece::mayBeEmpty),
+        Literals::choice);
   }
 
   private static PatternPiece join(
-      List<PatternPiece> pieces, String separator, Preference preference, boolean mayBeEmpty, Function<List<Literals>, Literals> literals) {
+      List<PatternPiece> pieces,
+      String separator,
+      Preference preference,
+      boolean mayBeEmpty,
+      Function<List<Literals>, Literals> literals) {
     long size = pieces.stream().mapToLong(PatternPiece::size).sum();
     if (size > MAX_SIZE) {
       throw RegexSyntax.tooComplex();
@@ -74,7 +83,7 @@ record PatternPiece(
         mayBeEmpty,
         (pieces.size() == 1 || !separator.isEmpty())
             && pieces.stream().allMatch(PatternPiece::oneCharacter),
- literals.apply(pieces.stream().map(PatternPiece::literals).toList()));
+        literals.apply(pieces.stream().map(PatternPiece::literals).toList()));
   }
 
   PatternPiece grouped(String opening) {
@@ -84,7 +93,8 @@ record PatternPiece(
         size + 1,
         preference,
         mayBeEmpty,
-        oneCharacter, literals);
+        oneCharacter,
+        literals);
   }
 
   PatternPiece repeated(String quantifier, int copies, Preference outer, boolean optional) {
@@ -94,6 +104,7 @@ record PatternPiece(
         size * Math.max(1, copies),
         outer,
         mayBeEmpty || optional,
-        false, optional ? Literals.UNKNOWN : literals.repeated());
+        false,
+        optional ? Literals.UNKNOWN : literals.repeated());
   }
 }

@@ -57,11 +57,7 @@ final class RegexSyntax {
     this.whole =
         options.literal()
             ? PatternPiece.sequence(
-                options
-                    .body()
-                    .codePoints()
-                    .mapToObj(characters::single)
-                    .toList())
+                options.body().codePoints().mapToObj(characters::single).toList())
             : alternatives(0);
     if (!options.literal() && !in.atEnd()) {
       throw invalid("parentheses () not balanced");
@@ -177,9 +173,7 @@ final class RegexSyntax {
           PatternPiece.backreference("(?" + flags + ":" + reference.group() + ")"), true);
     }
     Matcher opening = in.accept(OPENING);
-    return opening == null
-        ? quantified(characters.read(), false)
-        : group(opening.group(), depth);
+    return opening == null ? quantified(characters.read(), false) : group(opening.group(), depth);
   }
 
   private PatternPiece group(String opening, int depth) {

@@ -45,7 +45,8 @@ public final class ByteSearch {
       int at = text.byteArrayOffset() + position;
       long hits =
           ByteVector.fromArray(BYTES, bytes, at)
-              .or(ignoredBit).eq(first)
+              .or(ignoredBit)
+              .eq(first)
               .and(ByteVector.fromArray(BYTES, bytes, at + middle).or(ignoredBit).eq(central))
               .and(ByteVector.fromArray(BYTES, bytes, at + length - 1).or(ignoredBit).eq(last))
               .toLong();
@@ -58,7 +59,8 @@ public final class ByteSearch {
       }
     }
     for (; position < end; position++) {
-      if ((text.getByte(position) | ignoredBit) == first && liesAt(text, position, sought, ignoredBit)) {
+      if ((text.getByte(position) | ignoredBit) == first
+          && liesAt(text, position, sought, ignoredBit)) {
         return position;
       }
     }

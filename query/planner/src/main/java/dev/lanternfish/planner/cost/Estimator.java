@@ -145,7 +145,8 @@ public final class Estimator {
           of(numbered.input())
               .with(Map.of(numbered.id(), Estimate.Values.ids(of(numbered.input()).rows())));
       case Rel.Barrier(Rel input, _, Rel.RowCount(long least, long most)) when sampler == null ->
-          of(input).withRows(Math.clamp(of(input).rows(), (double) least, (double) Math.max(1, most)));
+          of(input)
+              .withRows(Math.clamp(of(input).rows(), (double) least, (double) Math.max(1, most)));
       case Rel.Barrier barrier -> ofView(barrier.input());
       case Rel.Shared shared ->
           renamed(of(shared.query().rel()), shared.columns(), shared.variables());

@@ -124,9 +124,11 @@ interface BlockConversion {
     return new IntArrayBlock(floats.length, validity(block), floats);
   }
 
-  /** Days as ints to longs. */
+  /** Days to longs, where Trino's decoder has given ints. */
   static Block widenDates(Block block) {
-    IntArrayBlock days = (IntArrayBlock) block.getUnderlyingValueBlock();
+    if (!(block.getUnderlyingValueBlock() instanceof IntArrayBlock days)) {
+      return block;
+    }
     int[] raw = days.getRawValues();
     int offset = days.getRawValuesOffset();
     int[] ids = block == days ? null : Blocks.valuePositions(block);

@@ -79,6 +79,9 @@ final class ColumnCursor {
       leaf.expect(runs, Math.max(unselectedRows, runs.longestGap(nextRow)));
     }
     nextRow = runs.end(runs.count() - 1);
+    if (decoder instanceof FlatDecoder flat) {
+      return flat.read(base, rows, count);
+    }
     if (rows == null) {
       return decode(runs, 0);
     }

@@ -42,9 +42,8 @@ interface FieldDecoder {
       AggregatedMemoryContext memory) {
     if (field instanceof PrimitiveField leaf) {
       ChunkPages own = pages.apply(leaf);
-      return ours && PlainTextDecoder.reads(leaf, own.chunk())
-          ? new PlainTextDecoder(leaf, own, memory.newLocalMemoryContext("dictionary"))
-          : new Leaf(leaf, own, memory);
+      Optional<FieldDecoder> flat = ours ? FlatDecoder.of(leaf, own, memory) : Optional.empty();
+      return flat.orElseGet(() -> new Leaf(leaf, own, memory));
     }
     if (ours
         && field.getType() instanceof ArrayType

@@ -65,7 +65,6 @@ class JoinedViewsTest {
             CONDITIONS.get(random.nextInt(CONDITIONS.size())).replace("@", "v"));
   }
 
-
   @Test
   void aWriteAndAJobCountToo() throws SQLException {
     String query =
@@ -84,6 +83,7 @@ class JoinedViewsTest {
 
   @Test
   void anErrorOfACountTellsNothingOfItsRow() {
-    SqlAssertions.assertFails(ana, "SELECT FROM broken a JOIN broken b ON a.id = b.k", "22012").hasMessageContaining("details are withheld");
+    SqlAssertions.assertFails(ana, "SELECT FROM broken a JOIN broken b ON a.id = b.k", "22012")
+        .hasMessageContaining("details are withheld");
   }
 }

@@ -26,7 +26,9 @@ class RandomPatternsTest {
   private static final List<String> COUNTS =
       List.of("", "", "", "", "", "", "*", "+", "?", "{0}", "{2}", "{0,2}", "{1,2}");
   private static final List<String> EDGES =
-      List.of("", "", "", "", "", "", "\\y", "\\y", "\\m", "\\M", "\\Y", "^", "$", "(?!s)", "(?=a)", "(?<=a)", "(?<!la)");
+      List.of(
+          "", "", "", "", "", "", "\\y", "\\y", "\\m", "\\M", "\\Y", "^", "$", "(?!s)", "(?=a)",
+          "(?<=a)", "(?<!la)");
 
   @AutoClose private static final TestCluster CLUSTER = TestCluster.start(1, 1);
   @AutoClose private static final Postgres POSTGRES = Postgres.start();
