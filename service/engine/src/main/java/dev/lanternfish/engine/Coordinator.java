@@ -37,7 +37,9 @@ import dev.lanternfish.engine.job.JobOwners;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.job.Leftovers;
 import dev.lanternfish.engine.job.MergeWorkers;
+import dev.lanternfish.engine.job.Notifiers;
 import dev.lanternfish.engine.job.Schedules;
+import dev.lanternfish.engine.notify.Outbox;
 import dev.lanternfish.engine.proxy.ProxyStore;
 import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.engine.query.Services;
@@ -100,6 +102,7 @@ public final class Coordinator implements Backend, AutoCloseable {
   private final Services services;
   private final Jobs jobs;
   private final Schedules schedules;
+  private final Notifiers notifiers;
   private final BatchDriver batches;
   private final AutoOptimizer optimizer;
   private final JobMeters jobMeters;
@@ -146,6 +149,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     catalog.join(new CatalogLinks(rpc, coordinators));
     jobs = new Jobs(services);
     schedules = new Schedules(services, jobs);
+    notifiers = new Notifiers(services, jobs);
     batches =
         new BatchDriver(
             catalog,
@@ -211,6 +215,8 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("ask-for-catalog", CatalogWatch.INTERVAL, watch::followWithoutStore));
     tasks.add(new Periodic("watch-job-holders", Jobs.INTERVAL, jobs::watchHolders));
     tasks.add(new Periodic("start-scheduled-jobs", Schedules.INTERVAL, this::startScheduledJobs));
+    tasks.add(new Periodic("send-notifications", Outbox.INTERVAL, notifiers::send));
+    tasks.add(new Periodic("save-notifications", Outbox.INTERVAL, notifiers::save));
     tasks.add(new Periodic("drive-batches", BatchDriver.INTERVAL, this::driveBatches));
     tasks.add(new Periodic("save-job-progress", SAVE_INTERVAL, jobs::saveProgress));
     tasks.add(new Periodic("give-up-if-cut-off", LIMIT_INTERVAL, sessions::giveUpIfCutOff));
@@ -322,6 +328,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     SqlException stopping = shuttingDown();
     sessions.terminateAll(stopping);
     jobs.close();
+    notifiers.close();
     services.tracker().endAll(STOP_PATIENCE, stopping);
     if (sessions.awaitEnd(STOP_PATIENCE)) {
       services.lostCommits().signOff();
@@ -393,7 +400,8 @@ public final class Coordinator implements Backend, AutoCloseable {
 
   private void startScheduledJobs() {
     if (services.coordinators().isLeader()) {
-      startScheduledJobs(InstantSource.system())
+      schedules
+          .poll()
           .exceptionally(
               failure -> {
                 LOG.warn("A scheduled run stays due: {}", SqlException.from(failure).getMessage());

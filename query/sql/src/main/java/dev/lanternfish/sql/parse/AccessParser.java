@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 
-/** Statements about users, roles, privileges, locations and resource groups. */
+/** Statements about users, roles, privileges, locations, notifiers and resource groups. */
 final class AccessParser {
   private static final Set<String> PRIVILEGE_WORDS =
       Keywords.words("all select insert update delete truncate usage create execute");
@@ -63,6 +63,21 @@ final class AccessParser {
     if (tokens.accept("drop", "location")) {
       boolean ifExists = tokens.accept("if", "exists");
       return Optional.of(new AccessStatement.DropLocation(tokens.name(), ifExists));
+    }
+    if (tokens.accept("create", "notifier")) {
+      boolean ifNotExists = tokens.accept("if", "not", "exists");
+      return Optional.of(
+          new AccessStatement.CreateNotifier(
+              tokens.name(), ifNotExists, OptionParser.optionalWith(tokens)));
+    }
+    if (tokens.accept("alter", "notifier")) {
+      String name = tokens.name();
+      tokens.expect("set");
+      return Optional.of(new AccessStatement.AlterNotifier(name, OptionParser.options(tokens)));
+    }
+    if (tokens.accept("drop", "notifier")) {
+      boolean ifExists = tokens.accept("if", "exists");
+      return Optional.of(new AccessStatement.DropNotifier(tokens.name(), ifExists));
     }
     if (tokens.accept("create", "resource", "group")) {
       boolean ifNotExists = tokens.accept("if", "not", "exists");
@@ -196,7 +211,8 @@ final class AccessParser {
               EnumSet.range(Privilege.SELECT, Privilege.TRUNCATE);
           case Securable.Functions _, Securable.AllFunctionsInSchemas _ ->
               EnumSet.of(Privilege.EXECUTE);
-          case Securable.Models _, Securable.Locations _ -> EnumSet.of(Privilege.USAGE);
+          case Securable.Models _, Securable.Locations _, Securable.Notifiers _ ->
+              EnumSet.of(Privilege.USAGE);
           case Securable.Schemas _ -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
         };
     for (Privilege privilege : named) {
@@ -237,6 +253,9 @@ final class AccessParser {
     }
     if (keyword && tokens.accept("location")) {
       return new Securable.Locations(tokens.list(tokens::name));
+    }
+    if (keyword && tokens.accept("notifier")) {
+      return new Securable.Notifiers(tokens.list(tokens::name));
     }
     if (keyword && tokens.accept("schema")) {
       return new Securable.Schemas(tokens.list(() -> String.join(".", tokens.dottedName())));

@@ -127,6 +127,8 @@ public final class StatementParser {
     boolean secret =
         statement instanceof AccessStatement.CreateRole
             || statement instanceof AccessStatement.AlterRole
+            || statement instanceof AccessStatement.CreateNotifier
+            || statement instanceof AccessStatement.AlterNotifier
             || statement instanceof SchemaStatement.CreateCatalog
             || statement instanceof SchemaStatement.AlterCatalog
             || statement instanceof ModelStatement.CreateGateway
@@ -256,33 +258,7 @@ public final class StatementParser {
   }
 
   private Optional<Statement> job() {
-    if (tokens.accept("submit", "job")) {
-      String name = tokens.name();
-      String schedule = tokens.accept("schedule") ? tokens.string() : null;
-      String deadline = tokens.accept("deadline") ? tokens.string() : null;
-      tokens.expect("as");
-      Token first = tokens.peek();
-      DataStatement statement = jobBody();
-      return Optional.of(
-          new JobStatement.SubmitJob(name, schedule, deadline, tokens.textFrom(first), statement));
-    }
-    if (tokens.accept("wait", "for", "job")) {
-      return Optional.of(new JobStatement.WaitForJob(tokens.name()));
-    }
-    if (tokens.accept("cancel", "job")) {
-      return Optional.of(new JobStatement.CancelJob(tokens.name()));
-    }
-    if (tokens.accept("cancel", "query")) {
-      return Optional.of(new UtilityStatement.CancelQuery(tokens.string()));
-    }
-    if (tokens.accept("resume", "job")) {
-      return Optional.of(new JobStatement.ResumeJob(tokens.name()));
-    }
-    if (tokens.accept("drop", "job")) {
-      boolean ifExists = tokens.accept("if", "exists");
-      return Optional.of(new JobStatement.DropJob(tokens.name(), ifExists));
-    }
-    return Optional.empty();
+    return new JobParser(tokens, this::jobBody).statement();
   }
 
   private Optional<Statement> explain() {

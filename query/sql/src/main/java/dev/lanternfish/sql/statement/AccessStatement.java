@@ -37,6 +37,8 @@ public sealed interface AccessStatement extends Statement {
 
     record Locations(List<String> names) implements Securable {}
 
+    record Notifiers(List<String> names) implements Securable {}
+
     record Schemas(List<String> names) implements Securable {}
   }
 
@@ -83,6 +85,13 @@ public sealed interface AccessStatement extends Statement {
       implements AccessStatement {}
 
   record DropLocation(String name, boolean ifExists) implements AccessStatement {}
+
+  record CreateNotifier(String name, boolean ifNotExists, Map<String, String> options)
+      implements AccessStatement {}
+
+  record AlterNotifier(String name, Map<String, String> options) implements AccessStatement {}
+
+  record DropNotifier(String name, boolean ifExists) implements AccessStatement {}
 
   record CreateResourceGroup(String name, boolean ifNotExists, Map<String, String> options)
       implements AccessStatement {}

@@ -135,6 +135,10 @@ public final class Authorizer {
       case AccessStatement.CreateRole _ -> administrator("create roles");
       case AccessStatement.CreateLocation _, AccessStatement.DropLocation _ ->
           administrator("define locations");
+      case AccessStatement.CreateNotifier _,
+          AccessStatement.AlterNotifier _,
+          AccessStatement.DropNotifier _ ->
+          administrator("define notifiers");
       case AccessStatement.DropRoles _ -> administrator("drop roles");
       case AccessStatement.AlterRole alter ->
           isSelf(alter.name())
@@ -180,6 +184,7 @@ public final class Authorizer {
           scope.names().functionsIn(all.schemas()).stream()
               .map(function -> new RequiredPrivilege.OnRelation(function, null));
       case Securable.Locations _ -> administrator("grant and revoke the use of locations");
+      case Securable.Notifiers _ -> administrator("grant and revoke the use of notifiers");
       case Securable.Models models ->
           models.names().stream().map(name -> new RequiredPrivilege.OnModel(name, null));
       case Securable.Schemas schemas ->

@@ -296,10 +296,7 @@ public final class TrackedStatement {
   public Future<?> cancelAfter(Duration timeout) {
     var timer = new CompletableFuture<SqlException>();
     if (timeout.isPositive()) {
-      timer.completeOnTimeout(
-          new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to statement timeout"),
-          timeout.toMillis(),
-          TimeUnit.MILLISECONDS);
+      timer.completeOnTimeout(new StatementTimeout(), timeout.toMillis(), TimeUnit.MILLISECONDS);
       timer.thenAccept(this::cancel);
     }
     return timer;

@@ -11,6 +11,7 @@ import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.ModelEntry;
+import dev.lanternfish.catalog.NotifierEntry;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.ResourceGroup;
@@ -110,6 +111,9 @@ public final class AccessCommands {
         new LocationCommands(scope).drop(drop);
         yield "DROP LOCATION";
       }
+      case AccessStatement.CreateNotifier create -> new NotifierCommands(scope).create(create);
+      case AccessStatement.AlterNotifier alter -> new NotifierCommands(scope).alter(alter);
+      case AccessStatement.DropNotifier drop -> new NotifierCommands(scope).drop(drop);
       case AccessStatement.AlterSystem alter -> {
         scope.change(catalog -> ClusterSetting.named(alter.setting()).set(catalog, alter.value()));
         yield "ALTER SYSTEM";
@@ -208,6 +212,8 @@ public final class AccessCommands {
     requireUnused(catalog, name, Keyspace.MODELS, ModelEntry::access, ModelEntry::name);
     requireUnused(
         catalog, name, LocationEntry.KEYSPACE, LocationEntry::access, LocationEntry::name);
+    requireUnused(
+        catalog, name, NotifierEntry.KEYSPACE, NotifierEntry::access, NotifierEntry::name);
     String nobody = name + " (dropped)";
     JobOwners.cancelAll(catalog, name);
     JobOwners.reassign(catalog, name, nobody);

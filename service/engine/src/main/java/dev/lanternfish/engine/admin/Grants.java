@@ -5,6 +5,7 @@ import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.DefaultPrivileges;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.LocationEntry;
+import dev.lanternfish.catalog.NotifierEntry;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.SchemaEntry;
@@ -129,6 +130,8 @@ final class Grants {
                 .forEach(function -> changeRelation(function, update));
         case Securable.Locations locations ->
             locations.names().forEach(name -> changeLocation(name, update));
+        case Securable.Notifiers notifiers ->
+            notifiers.names().forEach(name -> changeNotifier(name, update));
         case Securable.Models models -> models.names().forEach(name -> changeModel(name, update));
         case Securable.Schemas schemas ->
             schemas.names().forEach(name -> changeSchema(name, update));
@@ -158,6 +161,13 @@ final class Grants {
         catalog ->
             catalog.update(
                 LocationEntry.KEYSPACE, name, old -> old.withAccess(update.apply(old.access()))));
+  }
+
+  private void changeNotifier(String name, UnaryOperator<Access> update) {
+    scope.change(
+        catalog ->
+            catalog.update(
+                NotifierEntry.KEYSPACE, name, old -> old.withAccess(update.apply(old.access()))));
   }
 
   /** REVOKE must work while a catalog is down, so it cannot tell a mistyped name. */

@@ -7,6 +7,7 @@ import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.ModelEntry;
+import dev.lanternfish.catalog.NotifierEntry;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.engine.ddl.Premises;
@@ -93,6 +94,12 @@ final class Ownership {
           each.access(),
           change,
           access -> catalog.put(LocationEntry.KEYSPACE, each.name(), each.withAccess(access)));
+    }
+    for (NotifierEntry each : catalog.list(NotifierEntry.KEYSPACE)) {
+      ifChanged(
+          each.access(),
+          change,
+          access -> catalog.put(NotifierEntry.KEYSPACE, each.name(), each.withAccess(access)));
     }
     DroppedRelation.changeAll(catalog, change);
   }

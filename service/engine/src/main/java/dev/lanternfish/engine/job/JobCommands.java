@@ -62,18 +62,28 @@ public final class JobCommands {
   public Result run(JobStatement statement) {
     String name = statement.name();
     var schedules = new ScheduleCommands(scope, edit -> commit(name, edit));
+    var pipelines = new PipelineCommands(scope, jobs, edit -> commit(name, edit));
     return switch (statement) {
-      case JobStatement.SubmitJob submit when submit.schedule() instanceof String cron -> {
+      case JobStatement.SubmitJob submit
+          when submit.trigger() instanceof JobStatement.Trigger trigger -> {
         scope.caller().requireCommitted("submitting a job");
         JobDefinition wanted = JobDefinition.of(scope, submit);
         try (var trial = scope.services().begin()) {
-          schedules.create(name, cron, wanted, trial);
+          schedules.create(name, trigger, submit.notifiers(), wanted, trial);
         }
         yield new Result.Command("SUBMIT JOB");
       }
       case JobStatement.SubmitJob submit -> submit(name, submit);
+      case JobStatement.AlterJob alter -> {
+        pipelines.alter(alter);
+        yield new Result.Command("ALTER JOB");
+      }
+      case JobStatement.RunJob _ -> {
+        pipelines.run(name);
+        yield new Result.Command("RUN JOB");
+      }
       case JobStatement.WaitForJob _ -> {
-        schedules.awaitFirstRun(name);
+        schedules.awaitRun(name);
         yield waitFor(name);
       }
       case JobStatement.CancelJob _ -> cancel(name);
@@ -90,23 +100,23 @@ public final class JobCommands {
     Instant arrived = Instant.now();
     scope.caller().requireCommitted("submitting a job");
     JobDefinition wanted = JobDefinition.of(scope, statement);
-    if (isSubmitted(withJob(store.snapshot(), name), name, wanted)) {
+    List<String> notifiers = statement.notifiers();
+    if (isSubmitted(withJob(store.snapshot(), name), name, wanted, notifiers)) {
       scope.caller().notice(Notice.of("job \"" + name + "\" was already submitted, skipping"));
       return new Result.Command("SUBMIT JOB");
     }
-    if (jobs.runningJobs().size() >= Jobs.MAX_RUNNING) {
-      throw new SqlException(
-          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
-          "at most " + Jobs.MAX_RUNNING + " jobs can run at once");
-    }
+    jobs.requireRoom();
+    JobNotices.requireUsable(new CatalogView(store.cached()), scope.user(), notifiers);
     try (var trial = new JobTrial(scope.services())) {
       JobDefinition definition = start(name, wanted, scope.user(), trial);
       var job = JobEntry.submitted(name, scope.user(), self(), arrived).dueIn(wanted.deadline());
       commit(
           name,
           catalog -> {
-            if (!isSubmitted(catalog, name, wanted)) {
+            if (!isSubmitted(catalog, name, wanted, notifiers)) {
+              JobNotices.requireUsable(catalog, job.user(), notifiers);
               definition.submit(catalog, job, trial.transaction());
+              JobNotices.begin(catalog, job, notifiers);
             }
           });
       jobs.announce(job);
@@ -138,7 +148,8 @@ public final class JobCommands {
   }
 
   /** Fails if the name belongs to another statement or another user. */
-  private boolean isSubmitted(CatalogView catalog, String name, JobDefinition wanted) {
+  private boolean isSubmitted(
+      CatalogView catalog, String name, JobDefinition wanted, List<String> notifiers) {
     if (catalog.contains(Schedule.KEYSPACE, name)) {
       throw nameIsTaken(name);
     }
@@ -147,7 +158,10 @@ public final class JobCommands {
       return false;
     }
     JobDefinition definition = catalog.require(JobDefinition.KEYSPACE, name);
-    if (!job.get().user().equals(scope.user()) || !definition.isRepeatedBy(wanted, catalog)) {
+    if (!job.get().user().equals(scope.user())
+        || !definition.isRepeatedBy(wanted, catalog)
+        || (job.get().state() != JobEntry.State.COMMITTED
+            && !JobNotices.notifiersOf(catalog, name).equals(notifiers))) {
       throw nameIsTaken(name);
     }
     Instant ended = job.get().ended();
@@ -168,7 +182,7 @@ public final class JobCommands {
         SqlState.DUPLICATE_OBJECT,
         "job \""
             + name
-            + "\" already exists, with another statement, schedule, deadline, time zone or owner, or for other tables");
+            + "\" already exists, with another statement, schedule, deadline, notifier, time zone or owner, or for other tables");
   }
 
   private Result waitFor(String name) {
@@ -327,6 +341,7 @@ public final class JobCommands {
               BatchOrder.forget(catalog, catalog.require(JobEntry.KEYSPACE, name).queryId());
               catalog.remove(JobEntry.KEYSPACE, name);
               catalog.remove(JobDefinition.KEYSPACE, name);
+              JobNotices.forget(catalog, name);
             }
           });
       before.get(JobEntry.KEYSPACE, name).ifPresent(this::deleteFiles);

@@ -108,6 +108,22 @@ public record JobDefinition(
         null);
   }
 
+  JobDefinition dueIn(@Nullable Duration length) {
+    return new JobDefinition(
+        sql,
+        parameters,
+        settings,
+        processId,
+        now,
+        catalogVersion,
+        files,
+        meanings,
+        moves,
+        length,
+        predatesFolderColumns,
+        seed);
+  }
+
   /** A write, or a COPY TO. */
   Statement statement() {
     return SqlParser.parse(sql).getFirst();
@@ -265,8 +281,12 @@ public record JobDefinition(
    * @return what its names mean
    */
   ResolvedNames check(Services services, JobEntry job, SqlTransaction trial) {
-    var tracked = new TrackedStatement(job.user(), sql);
-    return check(services, job.name(), job.user(), trial, tracked, services.catalog()::cached);
+    return check(services, job.name(), job.user(), trial);
+  }
+
+  ResolvedNames check(Services services, String name, String user, SqlTransaction trial) {
+    var tracked = new TrackedStatement(user, sql);
+    return check(services, name, user, trial, tracked, services.catalog()::cached);
   }
 
   /** The same with the roles, grants and models with which it passed at SUBMIT. */

@@ -11,6 +11,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.activity.Progress;
+import dev.lanternfish.engine.activity.StatementTimeout;
 import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.net.Peer;
@@ -233,7 +234,11 @@ public record JobEntry(
 
   /** Fails or cancels the job, and lets other writers at its target. */
   void stop(CatalogView catalog, SqlException error) {
-    catalog.put(KEYSPACE, name, stoppedBy(OpenCommit.qualify(catalog, name, error)));
+    JobEntry stopped = stoppedBy(OpenCommit.qualify(catalog, name, error));
+    catalog.put(KEYSPACE, name, stopped);
+    if (error.state() != SqlState.QUERY_CANCELED || error instanceof StatementTimeout) {
+      JobNotices.failed(catalog, stopped);
+    }
     releaseClaim(catalog);
   }
 

@@ -7,6 +7,7 @@ import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.batch.BatchOrder;
+import dev.lanternfish.engine.notify.Notification;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import java.time.Instant;
@@ -29,6 +30,7 @@ public final class JobRestore {
     Edit pause =
         catalog -> {
           BatchOrder.forgetAll(catalog);
+          Notification.dropAll(catalog);
           catalog.list(Schedule.KEYSPACE).forEach(schedule -> schedule.paused().put(catalog));
           for (JobEntry job : catalog.list(JobEntry.KEYSPACE)) {
             if (job.isRunning()) {

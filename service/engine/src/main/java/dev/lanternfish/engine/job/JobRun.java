@@ -442,6 +442,7 @@ final class JobRun {
         job.name(),
         now.updatedBy(job.withProgress(progress().completed(tracked.rows()))).committed());
     JobFiles.release(catalog, job.name());
+    JobNotices.committed(catalog, job.name());
   }
 
   /** A job that is left running is started again by its coordinator, or taken over. */

@@ -8,6 +8,7 @@ import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.ResourceGroup;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.engine.activity.Progress;
 import dev.lanternfish.engine.coordination.Coordinators;
@@ -58,7 +59,7 @@ public final class Jobs {
       new Method<>("jobs.running", Boolean.class, JobEntry[].class, Coordinators.TIMEOUT);
   private static final Method<Boolean, JobEntry[]> CANCELS =
       new Method<>("jobs.cancels", Boolean.class, JobEntry[].class, Coordinators.TIMEOUT);
-  private static final Method<String, Boolean> CHANGED =
+  static final Method<String, Boolean> CHANGED =
       new Method<>("jobs.changed", String.class, Boolean.class, Duration.ofSeconds(5));
 
   /** The runs that still held their jobs in the newest catalog at some time. */
@@ -278,10 +279,18 @@ public final class Jobs {
   }
 
   public static String sql(StatementScope scope, JobEntry job) {
-    return new CatalogView(scope.services().catalog().cached())
-        .get(JobDefinition.KEYSPACE, job.name())
-        .map(JobDefinition::sql)
+    var catalog = new CatalogView(scope.services().catalog().cached());
+    return FormerStatement.of(catalog, job)
+        .or(() -> catalog.get(JobDefinition.KEYSPACE, job.name()).map(JobDefinition::sql))
         .orElse("");
+  }
+
+  void requireRoom() {
+    if (runningJobs().size() >= MAX_RUNNING) {
+      throw new SqlException(
+          SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+          "at most " + MAX_RUNNING + " jobs can run at once");
+    }
   }
 
   /** The latest figures that this coordinator has heard. */

@@ -9,37 +9,74 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.engine.query.ResolvedNames;
+import dev.lanternfish.sql.statement.JobStatement.Trigger;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A job that runs at each tick. Its latest run is the job of the same name.
+ * A job that runs at each tick, or after other schedules. Its latest run is the job of the same
+ * name.
  *
+ * @param cron null if it follows others
  * @param template each run has this definition, on a snapshot and at a time of its own
- * @param next when the next run is due, which is in the past while the last is still running; null
- *     while it is paused
- * @param resumed when it was last resumed after a pause, if it was
+ * @param next when the next tick is due, which is in the past while the last run is still running;
+ *     null while it is paused, and if it follows others
+ * @param resumed when it was last resumed after a pause or given other ticks, if it was
+ * @param after null if it has ticks
+ * @param revision grows at each ALTER JOB
  */
 @JsonIgnoreProperties("movedFrom") // Stored up to 0.4.0.
 public record Schedule(
     String name,
     String user,
-    String cron,
+    @Nullable String cron,
     JobDefinition template,
     @Nullable Instant next,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant resumed) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Instant resumed,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Upstream after,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<String> notifiers,
+    @JsonInclude(JsonInclude.Include.NON_DEFAULT) long revision) {
   static final Keyspace<Schedule> KEYSPACE = Keyspace.of("schedule", Schedule.class);
 
   /** Its earlier runs, by the path of its name and their query ids. */
   static final Keyspace<JobEntry> RUNS = Keyspace.of("schedule-run", JobEntry.class);
 
   private static final Duration MINUTE = Duration.ofMinutes(1);
+
+  public Schedule {
+    notifiers = requireNonNullElse(notifiers, List.of());
+  }
+
+  static Schedule of(
+      String name,
+      String user,
+      Trigger trigger,
+      List<String> notifiers,
+      JobDefinition template,
+      CatalogView catalog) {
+    return new Schedule(name, user, null, template, null, null, Upstream.NONE, notifiers, 0)
+        .startedBy(trigger, catalog, Instant.now());
+  }
+
+  public boolean isPaused() {
+    return after == null ? next == null : after.paused();
+  }
+
+  /** The jobs that its AFTER names. */
+  public List<String> follows() {
+    return after == null ? List.of() : after.jobs();
+  }
+
+  public @Nullable Double deadlineSeconds() {
+    return template.deadline() instanceof Duration length ? Deadline.seconds(length) : null;
+  }
 
   public String sql() {
     return template.sql();
@@ -55,26 +92,73 @@ public record Schedule(
 
   boolean isRepeatedBy(Schedule other, CatalogView catalog) {
     return user.equals(other.user)
-        && cron.equals(other.cron)
+        && Objects.equals(cron, other.cron)
+        && follows().equals(other.follows())
+        && notifiers.equals(other.notifiers)
         && template.isRepeatedBy(other.template, catalog);
   }
 
-  Schedule with(ResolvedNames meanings) {
-    return new Schedule(name, user, cron, template.with(meanings), next, resumed);
+  /** Whether nothing has altered it, handed it on, or dropped it and submitted it again. */
+  boolean isDefinedAs(Schedule other) {
+    return user.equals(other.user)
+        && revision == other.revision
+        && template.now().equals(other.template.now());
   }
 
+  Schedule with(ResolvedNames meanings) {
+    return new Schedule(
+        name, user, cron, template.with(meanings), next, resumed, after, notifiers, revision);
+  }
+
+  Schedule altered(JobDefinition definition, List<String> toNotify) {
+    return new Schedule(name, user, cron, definition, next, resumed, after, toNotify, revision + 1);
+  }
+
+  /** One that is paused stays so, and the ticks that it already has stay due. */
+  Schedule startedBy(Trigger trigger, CatalogView catalog, Instant now) {
+    return switch (trigger) {
+      case Trigger.Cron(String ticks) when ticks.equals(cron) -> this;
+      case Trigger.Cron(String ticks) -> {
+        Instant first = Ticks.after(now, ticks, timeZone());
+        yield timed(ticks, isPaused() ? null : first, revision == 0 ? null : now, null);
+      }
+      case Trigger.After(List<String> jobs) -> {
+        Upstream named = requireNonNullElse(after, Upstream.NONE).naming(jobs, catalog);
+        yield timed(null, null, null, named.withPaused(isPaused()));
+      }
+    };
+  }
+
+  /** Changes nothing in one that follows others. */
   Schedule dueAfter(Instant time) {
-    return new Schedule(name, user, cron, template, tickAfter(time), resumed);
+    return after == null ? timed(cron, tickAfter(time), resumed, null) : this;
+  }
+
+  /** After the start of a run on this snapshot. Changes nothing in one that has ticks. */
+  Schedule havingSeen(CatalogView snapshot) {
+    return after == null ? this : timed(null, null, null, after.havingSeen(snapshot));
   }
 
   Schedule resumedAt(Instant time) {
-    return new Schedule(name, user, cron, template, tickAfter(time), time);
+    return after == null
+        ? timed(cron, tickAfter(time), time, null)
+        : timed(null, null, null, after.withPaused(false));
   }
 
-  /** Of a schedule that is due. If it has missed several ticks, its one run counts from now. */
-  Instant latestTick(Instant now) {
-    Instant first = requireNonNull(next);
-    return tickAfter(first).isAfter(now) ? first : now;
+  private Schedule timed(
+      @Nullable String ticks,
+      @Nullable Instant due,
+      @Nullable Instant since,
+      @Nullable Upstream upstream) {
+    return new Schedule(name, user, ticks, template, due, since, upstream, notifiers, revision);
+  }
+
+  /**
+   * When a run that is due now became so. If it follows others, or has missed several ticks, it
+   * counts from now.
+   */
+  Instant dueSince(Instant now) {
+    return next != null && tickAfter(next).isAfter(now) ? next : now;
   }
 
   boolean isDueAt(CatalogView catalog, Instant now) {
@@ -127,15 +211,15 @@ public record Schedule(
   }
 
   private Instant tickAfter(Instant time) {
-    return Ticks.after(time, cron, timeZone());
+    return Ticks.after(time, requireNonNull(cron), timeZone());
   }
 
   Schedule paused() {
-    return new Schedule(name, user, cron, template, null, null);
+    return timed(cron, null, null, after == null ? null : after.withPaused(true));
   }
 
   Schedule ownedBy(String heir) {
-    return new Schedule(name, heir, cron, template, next, resumed);
+    return new Schedule(name, heir, cron, template, next, resumed, after, notifiers, revision);
   }
 
   void put(CatalogView catalog) {

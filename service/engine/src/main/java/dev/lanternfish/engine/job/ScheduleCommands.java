@@ -10,11 +10,16 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.query.ResolvedNames;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.pgwire.Notice;
+import dev.lanternfish.sql.statement.JobStatement.Trigger;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.time.Instant;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 
 /** What the statements about jobs do to a schedule, apart from its latest run. */
 final class ScheduleCommands {
@@ -29,31 +34,83 @@ final class ScheduleCommands {
   }
 
   /** The same SUBMIT again does nothing, at any time. */
-  void create(String name, String cron, JobDefinition definition, SqlTransaction trial) {
-    var schedule =
-        new Schedule(name, scope.user(), cron, definition, null, null).dueAfter(Instant.now());
-    if (exists(trial.catalog(), schedule)) {
+  void create(
+      String name,
+      Trigger trigger,
+      List<String> notifiers,
+      JobDefinition definition,
+      SqlTransaction trial) {
+    String user = scope.user();
+    var wanted = Schedule.of(name, user, trigger, notifiers, definition, trial.catalog());
+    if (exists(trial.catalog(), wanted)) {
       scope.caller().notice(Notice.of("job \"" + name + "\" was already submitted, skipping"));
       return;
     }
-    ResolvedNames meanings =
-        definition
-            .startingOn(trial, InstantSource.system())
-            .check(scope, name, scope.user(), trial);
-    if (meanings.includeTemporary()) {
-      throw SqlException.unsupported("a schedule that uses a temporary table, view or function");
-    }
+    JobDefinition template = checked(scope, name, user, definition, trial);
     commit.accept(
         catalog -> {
-          if (!exists(catalog, schedule)) {
+          if (!exists(catalog, wanted)) {
             if (catalog.list(Schedule.KEYSPACE).size() >= MAX_SCHEDULES) {
               throw new SqlException(
                   SqlState.CONFIGURATION_LIMIT_EXCEEDED,
                   "at most " + MAX_SCHEDULES + " jobs can have a schedule");
             }
-            schedule.with(meanings).put(catalog);
+            requireFollowable(catalog, wanted, trigger);
+            JobNotices.requireUsable(catalog, user, notifiers);
+            Schedule.of(name, user, trigger, notifiers, template, catalog).put(catalog);
           }
         });
+  }
+
+  /** A template with the meanings that its names have in the trial. */
+  static JobDefinition checked(
+      StatementScope scope,
+      String name,
+      String user,
+      JobDefinition template,
+      SqlTransaction trial) {
+    ResolvedNames meanings =
+        template.startingOn(trial, InstantSource.system()).check(scope, name, user, trial);
+    if (meanings.includeTemporary()) {
+      throw SqlException.unsupported("a schedule that uses a temporary table, view or function");
+    }
+    return template.with(meanings);
+  }
+
+  /** An AFTER may name only schedules of the same owner, and none that follows this one. */
+  static void requireFollowable(CatalogView catalog, Schedule follower, Trigger trigger) {
+    if (!(trigger instanceof Trigger.After(List<String> jobs))) {
+      return;
+    }
+    String name = follower.name();
+    Set<String> below = new Pipeline(catalog).below(name).collect(Collectors.toSet());
+    for (String job : jobs) {
+      if (job.equals(name) || below.contains(job)) {
+        throw new SqlException(
+            SqlState.INVALID_OBJECT_DEFINITION,
+            "job \"%s\" cannot follow \"%s\": that would make a circle".formatted(name, job));
+      }
+      Optional<Schedule> followed = catalog.get(Schedule.KEYSPACE, job);
+      String owner =
+          followed
+              .map(Schedule::user)
+              .orElseGet(() -> catalog.require(JobEntry.KEYSPACE, job).user());
+      if (!owner.equals(follower.user())) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "permission denied: job \"%s\" cannot follow \"%s\", which is another user's"
+                .formatted(name, job));
+      }
+      if (followed.isEmpty()) {
+        throw runsOnce(job);
+      }
+    }
+  }
+
+  static SqlException runsOnce(String job) {
+    return new SqlException(
+        SqlState.WRONG_OBJECT_TYPE,
+        "job \"" + job + "\" runs only once: submit it with SCHEDULE or AFTER");
   }
 
   private static boolean exists(CatalogView catalog, Schedule wanted) {
@@ -66,20 +123,51 @@ final class ScheduleCommands {
     return found.isPresent();
   }
 
-  /** Returns at once if the name is no schedule's. */
-  void awaitFirstRun(String name) {
+  /**
+   * Waits until the schedule's latest run is the one that WAIT FOR JOB means: its first, or the one
+   * that the runs above it are leading to. Returns at once if the name is no schedule's.
+   */
+  void awaitRun(String name) {
     Principal principal = scope.principal();
     Catalog store = scope.services().catalog();
-    for (var catalog = new CatalogView(store.snapshot());
-        owned(catalog, name, principal).orElse(null) instanceof Schedule schedule
-            && !catalog.contains(JobEntry.KEYSPACE, name);
-        catalog = new CatalogView(store.cached())) {
-      if (schedule.next() == null) {
-        throw new SqlException(
-            SqlState.QUERY_CANCELED, "job \"" + name + "\" was paused before its first run");
+    CatalogSnapshot seen = store.snapshot();
+    Optional<String> before = latestRun(new CatalogView(seen), name);
+    while (isRunToCome(new CatalogView(seen), name, principal, before)) {
+      scope.caller().releaseSnapshot();
+      while (store.cached().version() == seen.version()) {
+        scope.tracked().pause(JobCommands.POLL);
       }
-      scope.tracked().pause(JobCommands.POLL);
+      seen = store.cached();
     }
+  }
+
+  private static boolean isRunToCome(
+      CatalogView catalog, String name, Principal principal, Optional<String> before) {
+    if (!(owned(catalog, name, principal).orElse(null) instanceof Schedule schedule)
+        || !latestRun(catalog, name).equals(before)) {
+      return false;
+    }
+    if (schedule.after() != null && !schedule.isPaused()) {
+      var pipeline = new Pipeline(catalog);
+      if (pipeline.busyUpTo(name).isPresent()) {
+        return !pipeline.isRunning(name);
+      }
+      if (pipeline.stoppedAbove(name).orElse(null) instanceof JobEntry stopped) {
+        throw new SqlException(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "job \"%s\" did not run, since job \"%s\" %s"
+                .formatted(name, stopped.name(), Pipeline.end(stopped)));
+      }
+    }
+    if (before.isEmpty() && schedule.isPaused()) {
+      throw new SqlException(
+          SqlState.QUERY_CANCELED, "job \"" + name + "\" was paused before its first run");
+    }
+    return before.isEmpty();
+  }
+
+  private static Optional<String> latestRun(CatalogView catalog, String name) {
+    return catalog.get(JobEntry.KEYSPACE, name).map(JobEntry::queryId);
   }
 
   /** A part of CANCEL JOB. Returns whether the name is a schedule's. */
@@ -92,8 +180,7 @@ final class ScheduleCommands {
   /** A part of RESUME JOB. Returns whether the name is that of a schedule that was paused. */
   @CanIgnoreReturnValue
   static boolean resume(CatalogView catalog, String name, Principal principal) {
-    Optional<Schedule> paused =
-        owned(catalog, name, principal).filter(found -> found.next() == null);
+    Optional<Schedule> paused = owned(catalog, name, principal).filter(Schedule::isPaused);
     paused.ifPresent(found -> found.resumedAt(Instant.now()).put(catalog));
     return paused.isPresent();
   }
@@ -102,6 +189,14 @@ final class ScheduleCommands {
   static boolean drop(CatalogView catalog, String name, Principal principal) {
     Optional<Schedule> schedule = owned(catalog, name, principal);
     if (schedule.isPresent()) {
+      List<String> followers = new Pipeline(catalog).followersOf(name);
+      if (!followers.isEmpty()) {
+        throw new SqlException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop job \"%s\" because job \"%s\" follows it"
+                .formatted(name, followers.getFirst()));
+      }
+      FormerStatement.forgetAll(catalog, name);
       schedule
           .get()
           .earlierRuns(catalog)
@@ -111,7 +206,7 @@ final class ScheduleCommands {
     return schedule.isPresent();
   }
 
-  private static Optional<Schedule> owned(CatalogView catalog, String name, Principal principal) {
+  static Optional<Schedule> owned(CatalogView catalog, String name, Principal principal) {
     Optional<Schedule> schedule = catalog.get(Schedule.KEYSPACE, name);
     schedule.ifPresent(found -> JobCommands.requireOverseer(principal, found.user()));
     return schedule;

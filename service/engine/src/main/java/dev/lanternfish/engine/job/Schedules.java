@@ -5,17 +5,13 @@ import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.engine.batch.BatchOrder;
-import dev.lanternfish.engine.query.ResolvedNames;
+import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StatementScope;
-import dev.lanternfish.scheduler.protocol.AssignmentFailure;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -23,25 +19,33 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Starts the runs that are due. One commit both starts a run and moves its schedule on, so a tick
- * runs once whichever coordinators see it. Any number of missed ticks make one run.
+ * or a commit upstream makes one run, whichever coordinators see it. Any number of missed ticks
+ * make one run.
  */
 public final class Schedules {
-  /** How often {@link #startDueRuns} must be called. */
-  public static final Duration INTERVAL = Duration.ofSeconds(1);
+  /** How often {@link #poll} must be called. */
+  public static final Duration INTERVAL = Duration.ofMillis(100);
 
-  private static final int KEPT_RUNS = 60;
+  private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
   private static final int STARTS_PER_USER = 4;
   private static final Logger LOG = LoggerFactory.getLogger(Schedules.class);
 
   /** Tells a schedule from a dropped one of its name. */
   private record Submission(String name, Instant time) {}
 
-  private record Start(JobEntry run, JobDefinition definition) {}
+  /**
+   * @param waitingFor why a follower does not start
+   * @param latestRun its query id
+   */
+  public record Listed(
+      Schedule schedule, @Nullable String waitingFor, @Nullable String latestRun) {}
 
   private final Services services;
   private final Jobs jobs;
@@ -51,17 +55,58 @@ public final class Schedules {
           .weakValues()
           .build(CacheLoader.from(() -> new Semaphore(STARTS_PER_USER)));
 
+  private long polledVersion;
+  private long polledNanos = System.nanoTime();
+
   public Schedules(Services services, Jobs jobs) {
     this.services = services;
     this.jobs = jobs;
   }
 
   /** Those that the user may see. */
-  public static List<Schedule> list(StatementScope scope) {
-    return new CatalogView(scope.services().catalog().snapshot())
-        .list(Schedule.KEYSPACE).stream()
-            .filter(schedule -> scope.principal().oversees(schedule.user()))
-            .toList();
+  public static List<Schedule> visible(StatementScope scope) {
+    return visible(scope, new CatalogView(scope.services().catalog().snapshot()));
+  }
+
+  private static List<Schedule> visible(StatementScope scope, CatalogView catalog) {
+    Principal viewer = scope.principal();
+    return catalog.list(Schedule.KEYSPACE).stream()
+        .filter(schedule -> viewer.oversees(schedule.user()))
+        .toList();
+  }
+
+  /** The same, with where each stands. */
+  public static List<Listed> list(StatementScope scope) {
+    var catalog = new CatalogView(scope.services().catalog().snapshot());
+    var pipeline = new Pipeline(catalog);
+    return visible(scope, catalog).stream()
+        .map(
+            schedule ->
+                new Listed(
+                    schedule,
+                    pipeline.waitingFor(schedule).orElse(null),
+                    catalog
+                        .get(JobEntry.KEYSPACE, schedule.name())
+                        .map(JobEntry::queryId)
+                        .orElse(null)))
+        .toList();
+  }
+
+  /**
+   * Looks at all schedules once a second, and in between at the followers, if there has been a
+   * commit. It reads only the catalog that this coordinator already has. For one thread.
+   */
+  public CompletableFuture<Void> poll() {
+    long version = services.catalog().cached().version();
+    boolean changed = version != polledVersion;
+    polledVersion = version;
+    if (System.nanoTime() - polledNanos >= TICK_INTERVAL.toNanos()) {
+      polledNanos = System.nanoTime();
+      return startDueRuns(InstantSource.system());
+    }
+    return changed
+        ? startDueRuns(InstantSource.system(), schedule -> schedule.after() != null)
+        : CompletableFuture.completedFuture(null);
   }
 
   /**
@@ -70,12 +115,17 @@ public final class Schedules {
    * @return completes once all have had their turn, with the error of any that stays due
    */
   public CompletableFuture<Void> startDueRuns(InstantSource clock) {
+    return startDueRuns(clock, _ -> true);
+  }
+
+  private CompletableFuture<Void> startDueRuns(InstantSource clock, Predicate<Schedule> among) {
     var catalog = new CatalogView(services.catalog().cached());
+    var pipeline = new Pipeline(catalog);
     List<CompletableFuture<Void>> turns = new ArrayList<>();
-    for (Schedule schedule : catalog.list(Schedule.KEYSPACE)) {
+    for (Schedule schedule : catalog.list(Schedule.KEYSPACE).stream().filter(among).toList()) {
       Instant now = clock.instant();
-      if (isDue(catalog, schedule, now)) {
-        turns.add(inTurn(schedule, () -> start(schedule, clock)));
+      if (pipeline.isDue(schedule, now)) {
+        turns.add(inTurn(schedule, () -> start(schedule.name(), clock)));
       } else if (schedule.corrected(catalog, now).isPresent()) {
         turns.add(inTurn(schedule, () -> correct(schedule, now)));
       }
@@ -113,86 +163,47 @@ public final class Schedules {
     services.catalog().commit(move::changeOf);
   }
 
-  private static boolean isDue(CatalogView catalog, Schedule schedule, Instant now) {
-    return schedule.isDueAt(catalog, now)
-        && catalog.get(JobEntry.KEYSPACE, schedule.name()).filter(JobEntry::isRunning).isEmpty();
-  }
-
-  private void start(Schedule due, InstantSource clock) {
+  /** The decision is made again on the run's own snapshot, and once more in its commit. */
+  private void start(String name, InstantSource clock) {
     try (var trial = new JobTrial(services)) {
       // Read once, since the clock may be stepped meanwhile.
       Instant now = clock.instant();
-      // A run must see all that the last one committed.
-      if (!isDue(trial.transaction().catalog(), due, now)
+      CatalogView snapshot = trial.transaction().catalog();
+      if (!(due(snapshot, name, now).orElse(null) instanceof Schedule due)
           || jobs.runningJobs().size() >= Jobs.MAX_RUNNING) {
         return;
       }
-      Optional<JobEntry> last = trial.transaction().catalog().get(JobEntry.KEYSPACE, due.name());
-      Start checked = check(due, trial, InstantSource.fixed(now));
-      JobDefinition definition = checked.definition();
+      var next =
+          new ScheduledRun(
+              services,
+              due,
+              trial,
+              now,
+              due.dueSince(now),
+              run -> run.with(run.check(services, name, due.user(), trial.transaction())));
       Edit start =
           catalog -> {
-            Optional<Schedule> schedule =
-                catalog
-                    .get(Schedule.KEYSPACE, due.name())
-                    .filter(
-                        latest ->
-                            latest.user().equals(due.user())
-                                && latest.template().now().equals(due.template().now())
-                                && Objects.equals(latest.next(), due.next()));
-            Optional<JobEntry> previous = catalog.get(JobEntry.KEYSPACE, due.name());
-            if (schedule.isPresent()
-                && previous.map(JobEntry::epoch).equals(last.map(JobEntry::epoch))) {
-              previous.ifPresent(ended -> archive(catalog, due, ended, now));
-              Schedule named =
-                  definition.meanings() instanceof ResolvedNames found
-                      ? schedule.get().with(found)
-                      : schedule.get();
-              named.dueAfter(clock.instant()).put(catalog);
-              definition.submit(catalog, checked.run(), trial.transaction());
+            if (next.isNextIn(catalog)
+                && next.hasSeenAllIn(catalog)
+                && due(catalog, name, now)
+                    .filter(latest -> Objects.equals(latest.next(), due.next()))
+                    .isPresent()) {
+              next.start(catalog);
+              catalog.update(Schedule.KEYSPACE, name, started -> started.dueAfter(clock.instant()));
             }
           };
-      JobBookmark.store(due.name(), definition, trial.transaction());
-      services.catalog().commit(start::changeOf);
-      LOG.info("Schedule {} was due at {}", due.name(), due.next());
-      last.ifPresent(ended -> JobFiles.deleteSoon(services, ended));
+      var after = new CatalogView(services.catalog().commit(start::changeOf));
+      if (after.get(JobEntry.KEYSPACE, name).filter(next::is).isPresent()) {
+        LOG.info("Schedule {} was due at {}", name, due.dueSince(now));
+        next.deleteFilesOfLastRun();
+      }
     }
     jobs.reconcile();
   }
 
-  /**
-   * A run that cannot start is recorded as failed and has no snapshot, unless it is the store that
-   * is at fault.
-   */
-  private Start check(Schedule due, JobTrial trial, InstantSource clock) {
-    JobEntry run =
-        JobEntry.submitted(due.name(), due.user(), services.coordinators().self(), clock.instant())
-            .with(Deadline.after(due.latestTick(clock.instant()), due.template().deadline()));
-    JobDefinition template = due.template();
-    try {
-      JobDefinition definition = template.startingOn(trial.transaction(), clock);
-      return new Start(
-          run,
-          definition
-              .with(definition.check(services, run, trial.transaction()))
-              .afterItsFiles(services, run, trial, clock));
-    } catch (RuntimeException | StackOverflowError e) {
-      SqlException error = SqlException.from(e);
-      if (AssignmentFailure.passes(error)) {
-        throw e;
-      }
-      return new Start(run.stoppedBy(error), template);
-    }
-  }
-
-  /** Keeps the runs that are nearest to now, since a wrong clock may have dated some far ahead. */
-  private static void archive(CatalogView catalog, Schedule schedule, JobEntry ended, Instant now) {
-    JobFiles.release(catalog, ended.name());
-    BatchOrder.forget(catalog, ended.queryId());
-    catalog.put(Schedule.RUNS, Schedule.key(ended), ended);
-    schedule.earlierRuns(catalog).stream()
-        .sorted(Comparator.comparing(run -> Duration.between(run.submitted(), now).abs()))
-        .skip(KEPT_RUNS)
-        .forEach(old -> catalog.remove(Schedule.RUNS, Schedule.key(old)));
+  private static Optional<Schedule> due(CatalogView catalog, String name, Instant now) {
+    return catalog
+        .get(Schedule.KEYSPACE, name)
+        .filter(schedule -> new Pipeline(catalog).isDue(schedule, now));
   }
 }

@@ -93,6 +93,7 @@ final class Dispatcher {
       case UtilityStatement.CopyTo copy -> copy.query();
       case SessionStatement.DeclareCursor declare -> declare.query();
       case JobStatement.SubmitJob submit -> submit.statement();
+      case JobStatement.AlterJob alter -> alter.statement();
       default -> null;
     };
   }

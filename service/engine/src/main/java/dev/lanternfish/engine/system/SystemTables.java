@@ -17,8 +17,6 @@ import dev.lanternfish.engine.job.Deadline;
 import dev.lanternfish.engine.job.JobEntry;
 import dev.lanternfish.engine.job.JobHistory;
 import dev.lanternfish.engine.job.Jobs;
-import dev.lanternfish.engine.job.Schedule;
-import dev.lanternfish.engine.job.Schedules;
 import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.engine.query.StatementScope;
 import java.time.Instant;
@@ -62,7 +60,9 @@ final class SystemTables {
         jobs(),
         jobHistory(),
         jobTime(),
-        schedules(),
+        PipelineTables.schedules(),
+        PipelineTables.dependencies(),
+        PipelineTables.notifiers(),
         nodes(),
         usage(),
         erasures(),
@@ -158,17 +158,6 @@ final class SystemTables {
           .forEach((cause, seconds) -> rows.add(new JobTime(job, cause, seconds)));
     }
     return rows;
-  }
-
-  private static BuiltInTable<Schedule> schedules() {
-    return BuiltInTable.inSystem("schedules", Schedules::list)
-        .text("name", Schedule::name)
-        .text("state", schedule -> schedule.next() == null ? "paused" : "active")
-        .text("schedule", Schedule::cron)
-        .text("time_zone", Schedule::timeZoneName)
-        .instant("next_run_at", Schedule::next)
-        .text("user_name", Schedule::user)
-        .text("sql", Schedule::sql);
   }
 
   /** Everyone sees every row, since an empty table says that all is erased. */

@@ -139,7 +139,11 @@ public final class ScriptedCoordinator implements AutoCloseable {
 
   /** Runs a statement that needs no plan of its own. */
   public void run(String sql) {
-    try (LocalSession session = coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test")) {
+    runAs(Bootstrap.ADMINISTRATOR, sql);
+  }
+
+  void runAs(String user, String sql) {
+    try (LocalSession session = coordinator.openLocal(user, "test")) {
       session.query(sql);
     }
   }
@@ -191,6 +195,27 @@ public final class ScriptedCoordinator implements AutoCloseable {
 
   Plan nextPlan() throws InterruptedException {
     return started.take();
+  }
+
+  /** Those that any of the job's epochs has started here, and that no test has taken yet. */
+  List<Plan> takePlansOf(JobEntry job) {
+    List<Plan> its =
+        started.stream().filter(plan -> plan.context.id().equals(job.queryId())).toList();
+    started.removeAll(its);
+    return its;
+  }
+
+  boolean holds(JobEntry job) {
+    return job.holder().equals(rpc.self());
+  }
+
+  void takeOver(String name) {
+    change(name, job -> job.runningOn(rpc.self()));
+  }
+
+  /** Starts and stops its runs, as the catalog now says. */
+  void reconcile() {
+    rpc.call(rpc.self(), Jobs.CHANGED, "").join();
   }
 
   boolean hasStartedAPlan() {

@@ -85,6 +85,7 @@ final class PrivilegeCases {
       CREATE ROLE other;
       CREATE CATALOG lake WITH (type = 'iceberg_rest', uri = 'URL');
       CREATE LOCATION uploads WITH (url = 's3://bucket/uploads');
+      CREATE NOTIFIER oncall WITH (url_env = 'NO_SUCH_VARIABLE');
       CREATE GATEWAY spare WITH (url = 'URL', requests_per_second = 1);
       CREATE GATEWAY second WITH (url = 'URL', requests_per_second = 1);
       CREATE MODEL pooled WITH (gateway = 'main');
@@ -92,6 +93,7 @@ final class PrivilegeCases {
       COPY s.t TO 'DIR/t.csv' WITH (FORMAT csv);
       SUBMIT JOB done AS CREATE TABLE done AS SELECT 1;
       SUBMIT JOB failed AS INSERT INTO s.t SELECT 1 / (id - 1) FROM s.t;
+      SUBMIT JOB yearly SCHEDULE '0 0 1 1 *' AS INSERT INTO s.t SELECT 1 WHERE false;
       SUBMIT JOB old AS CREATE TABLE old AS SELECT 1;
       WAIT FOR JOB old""";
 
@@ -177,6 +179,10 @@ final class PrivilegeCases {
           of("CREATE LOCATION l WITH (url = 's3://bucket/a')", ADMINISTERS),
           of("DROP LOCATION uploads", ADMINISTERS),
           of("GRANT USAGE ON LOCATION uploads TO PUBLIC", ADMINISTERS),
+          of("CREATE NOTIFIER n WITH (url_env = 'NO_SUCH_VARIABLE')", ADMINISTERS),
+          of("ALTER NOTIFIER oncall SET (url_env = 'NOR_THIS_ONE')", ADMINISTERS),
+          of("DROP NOTIFIER oncall", ADMINISTERS),
+          of("GRANT USAGE ON NOTIFIER oncall TO PUBLIC", ADMINISTERS),
           of("CREATE MODEL m WITH (gateway = 'main')", ADMINISTERS),
           of("ALTER MODEL small SET (input_price = 0)", ADMINISTERS),
           of("ALTER MODEL small SET DEFAULT", ADMINISTERS),
@@ -200,6 +206,8 @@ final class PrivilegeCases {
           of("CANCEL JOB failed", ADMINISTERS),
           of("RESUME JOB failed", ADMINISTERS),
           of("DROP JOB old", ADMINISTERS),
+          of("ALTER JOB yearly DEADLINE '1 day'", ADMINISTERS),
+          of("RUN JOB yearly", ADMINISTERS),
           of("CANCEL QUERY 'QUERY_ID'", ADMINISTERS),
           of("CREATE SCHEMA subject; CREATE TEMPORARY TABLE own (id int); DISCARD TEMP"),
           of("ALTER USER subject PASSWORD 'x'; ALTER USER subject SET statement_timeout = 1"),

@@ -1,0 +1,42 @@
+# Pipelines
+
+## The problem
+
+An independent tester (a model) scheduled a load, an enrichment, a total and an export as four jobs. One truncated JSON file
+failed every load and kept out the good files after it. The other three jobs committed stale figures, and nobody was told.
+[The manual](../docs/guide/pipelines.md) has what was built.
+
+## What starts a step
+
+| option | why not, or why |
+|---|---|
+| The commit of a run writes a token for each follower | A commit would grow with its followers, up to 999 keys, and three paths commit a job (the store, a lake, a file). Not built, but it is the plain model that the simulation compares with |
+| A counter of commits for each schedule | It cannot tell that the latest run has failed since. Not built |
+| The follower remembers the query id of the last run that it followed | Chosen. A commit writes nothing new. Whether a step is due is a function of one catalog, and the entry that starts a run also moves these ids |
+
+The leader looks at the catalog that it already has, ten times a second if that has changed, so waiting steps cost the store nothing
+(`PipelineOrderTest`). A start is decided three times: in the cached catalog, on the run's own snapshot, and in its commit.
+
+The first wording was "each job that it names has committed since its own last run". Two cases on paper showed that to be too little:
+
+- `export AFTER enrich, totals`. If `totals` fails on Monday and `enrich` on Tuesday, both have committed since, and the export would
+  join Monday's labels with Tuesday's totals. So each job's *latest* run must have committed.
+- "Nothing upstream is running" starves a follower whose first step runs without gaps, and lets a step slip in between a commit and the start
+  that this commit is about to cause. Letting the lower step always go first cures the one, but leaves `export AFTER load, enrich` a night behind for good.
+  Letting the upper one always go first starves the third step of a chain. So the step that has been ready longer goes first, the upper in a tie, and a tick last.
+
+A step that names both a job and that job's follower can still starve, if the first never rests. Holding a tick until the whole graph has ended, as
+Snowflake does, would cure that, but one stuck export would then stop the loads.
+
+## Notices
+
+A notice enters the catalog in the commit that it tells of, and leaves once a receiver has answered 2xx. Its id is a hash of the run and the event, so two leaders
+make the same one. No commit marks `late` or `stuck`, so the leader looks for those. It sends them before it has saved them, since a silent store is a likely
+reason to be stuck. A run's commit checks its own deadline once more, for the case that no leader saw it pass.
+
+A schedule that fails each minute would add 10,000 notices in a week's outage of its receiver, and 1,000 such would fill the catalog. So a notifier keeps 1,000.
+
+## How it is checked
+
+`PipelineSimulationTest` runs random graphs on two real coordinators. It holds a start between its check and its commit, meanwhile changes the graph or lets the other
+coordinator overtake it, and sometimes crashes it. Each start in the log is compared with the model. `-Dseeds=100` runs more.

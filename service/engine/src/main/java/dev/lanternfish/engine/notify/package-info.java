@@ -1,0 +1,2 @@
+/** Tells webhooks of jobs that need attention. */
+package dev.lanternfish.engine.notify;

@@ -1,0 +1,150 @@
+package dev.lanternfish.engine.job;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The manual's rules for pipelines, done the plain way: each commit leaves a token with each
+ * follower, and a run takes them all. A statement's method returns its SQLSTATE, or {@link #OK}.
+ */
+final class PipelineModel {
+  static final String OK = "ok";
+
+  static final class Step {
+    /** Empty if it has ticks. */
+    List<String> after = List.of();
+
+    final Set<String> tokens = new HashSet<>();
+    boolean paused;
+    int statement;
+    int lastPolledYear = -1;
+    JobEntry.@Nullable State state;
+    int runsStatement;
+  }
+
+  final Map<String, Step> steps = new TreeMap<>();
+  int year;
+  int unsentNotices;
+
+  Step step(String name) {
+    return requireNonNull(steps.get(name), name);
+  }
+
+  boolean isRunning(String name) {
+    return step(name).state == JobEntry.State.RUNNING;
+  }
+
+  private boolean follows(String lower, String upper) {
+    return step(lower).after.stream().anyMatch(job -> job.equals(upper) || follows(job, upper));
+  }
+
+  private boolean isReady(String name) {
+    Step step = step(name);
+    return !step.after.isEmpty()
+        && !step.paused
+        && !isRunning(name)
+        && step.tokens.containsAll(step.after)
+        && step.after.stream().allMatch(job -> step(job).state == JobEntry.State.COMMITTED)
+        && steps.keySet().stream().noneMatch(job -> follows(name, job) && isRunning(job));
+  }
+
+  boolean mayStart(String name) {
+    Step step = step(name);
+    return step.after.isEmpty()
+        ? !step.paused && !isRunning(name) && step.lastPolledYear != year
+        : isReady(name);
+  }
+
+  void start(String name) {
+    Step step = step(name);
+    step.state = JobEntry.State.RUNNING;
+    step.runsStatement = step.statement;
+    step.tokens.clear();
+  }
+
+  void commit(String name) {
+    step(name).state = JobEntry.State.COMMITTED;
+    steps.values().stream()
+        .filter(step -> step.after.contains(name))
+        .forEach(step -> step.tokens.add(name));
+  }
+
+  void fail(String name) {
+    step(name).state = JobEntry.State.FAILED;
+    unsentNotices++;
+  }
+
+  String submit(String name, List<String> after, int statement) {
+    String verdict = after.contains(name) ? "42P17" : OK;
+    if (verdict.equals(OK)) {
+      var step = new Step();
+      step.after = after;
+      step.statement = statement;
+      steps.put(name, step);
+    }
+    return verdict;
+  }
+
+  String follow(String name, List<String> after) {
+    if (after.stream().anyMatch(job -> job.equals(name) || follows(job, name))) {
+      return "42P17";
+    }
+    step(name).after = after;
+    step(name).tokens.retainAll(after);
+    return OK;
+  }
+
+  String replaceStatement(String name, int statement) {
+    step(name).statement = statement;
+    return OK;
+  }
+
+  String run(String name) {
+    if (step(name).paused) {
+      return "55000";
+    }
+    if (steps.keySet().stream()
+        .filter(job -> job.equals(name) || follows(job, name))
+        .anyMatch(job -> isRunning(job) || isReady(job))) {
+      return "55006";
+    }
+    start(name);
+    return OK;
+  }
+
+  String cancel(String name) {
+    step(name).paused = true;
+    if (isRunning(name)) {
+      step(name).state = JobEntry.State.CANCELLED;
+    }
+    return OK;
+  }
+
+  String resume(String name) {
+    Step step = step(name);
+    if (step.state == JobEntry.State.FAILED || step.state == JobEntry.State.CANCELLED) {
+      step.state = JobEntry.State.RUNNING;
+    } else if (!step.paused) {
+      return step.state == null ? "42704" : "55000";
+    }
+    step.paused = false;
+    return OK;
+  }
+
+  String drop(String name) {
+    if (steps.keySet().stream().anyMatch(job -> follows(job, name))) {
+      return "2BP01";
+    }
+    if (isRunning(name)) {
+      return "55000";
+    }
+    steps.remove(name);
+    return OK;
+  }
+}

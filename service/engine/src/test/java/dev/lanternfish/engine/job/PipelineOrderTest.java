@@ -1,0 +1,188 @@
+package dev.lanternfish.engine.job;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.sql.statement.JobStatement.Trigger;
+import dev.lanternfish.store.InMemoryStore;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Which of several steps that may start goes first, and what looking at them costs. */
+@Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class PipelineOrderTest {
+  private static final String WORK = " AS INSERT INTO t SELECT generate_series(1, 9)";
+
+  private final AtomicInteger requests = new AtomicInteger();
+  private final InMemoryStore store =
+      new InMemoryStore() {
+        @Override
+        public Optional<byte[]> get(String key) {
+          requests.incrementAndGet();
+          return super.get(key);
+        }
+
+        @Override
+        public Optional<Cell> cell(String key) {
+          requests.incrementAndGet();
+          return super.cell(key);
+        }
+
+        @Override
+        public List<Listed> list(String prefix) {
+          requests.incrementAndGet();
+          return super.list(prefix);
+        }
+      };
+
+  @AutoClose private final ScriptedCoordinator node = new ScriptedCoordinator("first", store);
+  private Instant now = Instant.now().plus(Duration.ofDays(2));
+
+  @BeforeEach
+  void submitTheFirstStep() {
+    node.run("CREATE TABLE t (id int)");
+    node.run("SUBMIT JOB load SCHEDULE '0 2 * * *'" + WORK);
+  }
+
+  private CatalogView catalog() {
+    return new CatalogView(node.catalog.snapshot());
+  }
+
+  private List<String> running() {
+    return catalog().list(JobEntry.KEYSPACE).stream()
+        .filter(JobEntry::isRunning)
+        .map(JobEntry::name)
+        .toList();
+  }
+
+  private List<String> due() {
+    var pipeline = new Pipeline(catalog());
+    return catalog().list(Schedule.KEYSPACE).stream()
+        .filter(step -> pipeline.isDue(step, now))
+        .map(Schedule::name)
+        .toList();
+  }
+
+  private void commit(String name) {
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              node.reconcile();
+              node.takePlansOf(node.job(name)).forEach(plan -> plan.end.complete(null));
+              return !node.job(name).isRunning();
+            });
+  }
+
+  private void nextNight() {
+    now = now.plus(Duration.ofDays(1));
+  }
+
+  @Test
+  void aScheduleWhoseRunsLeaveNoGapStarvesNoFollower() {
+    node.run("SUBMIT JOB enrich AFTER load" + WORK);
+    node.run("SUBMIT JOB export AFTER enrich" + WORK);
+    node.tick(now);
+    nextNight();
+    commit("load");
+    assertThat(due()).containsExactly("enrich");
+    node.tick(now);
+    node.tick(now);
+    assertThat(running()).containsExactly("enrich", "load");
+    nextNight();
+    commit("enrich");
+    assertThat(due()).isEmpty();
+    commit("load");
+
+    for (String next : List.of("export", "enrich", "load")) {
+      assertThat(due()).containsExactly(next);
+      node.tick(now);
+    }
+    assertThat(running()).containsExactly("enrich", "export", "load");
+  }
+
+  @Test
+  void aStepDoesNotJoinTonightsInputWithLastNights() {
+    node.run("SUBMIT JOB enrich AFTER load" + WORK);
+    node.run("SUBMIT JOB export AFTER load, enrich" + WORK);
+    node.tick(now);
+    commit("load");
+    node.tick(now);
+    node.run("CANCEL JOB export");
+    commit("enrich");
+    nextNight();
+    node.tick(now);
+    node.run("RESUME JOB export");
+    commit("load");
+
+    assertThat(due()).containsExactly("enrich");
+    node.tick(now);
+    assertThat(due()).isEmpty();
+    commit("enrich");
+    assertThat(due()).containsExactly("export");
+  }
+
+  @Test
+  void failuresOnDifferentNightsDoNotAddUpToASuccess() {
+    node.run("SUBMIT JOB enrich AFTER load" + WORK);
+    node.run("SUBMIT JOB totals AFTER load" + WORK);
+    node.run("SUBMIT JOB export AFTER enrich, totals" + WORK);
+    for (List<String> night : List.of(List.of("enrich", "totals"), List.of("totals", "enrich"))) {
+      nextNight();
+      node.tick(now);
+      commit("load");
+      node.tick(now);
+      commit(night.getFirst());
+      node.change(
+          night.getLast(), run -> run.stoppedBy(new SqlException(SqlState.DIVISION_BY_ZERO, "")));
+      assertThat(due()).isEmpty();
+    }
+    node.run("RESUME JOB enrich");
+    commit("enrich");
+    assertThat(due()).containsExactly("export");
+  }
+
+  @Test
+  void aThousandStepsThatWaitCostTheStoreNothing() {
+    node.tick(now);
+    commit("load");
+    node.run("CANCEL JOB load");
+    JobDefinition template = catalog().require(Schedule.KEYSPACE, "load").template();
+    Edit submit =
+        catalog -> {
+          for (int i = 1; i < 1000; i++) {
+            var after = new Trigger.After(List.of(i == 1 ? "load" : "step" + i / 2));
+            Schedule.of("step" + i, "admin", after, List.of(), template, catalog).put(catalog);
+          }
+        };
+    try (var idle = new ScriptedCoordinator("idle", store)) {
+      idle.catalog.commit(submit::changeOf);
+      node.close();
+      // The first may still be deleting its run's files.
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .until(
+              () -> {
+                requests.set(0);
+                for (int i = 0; i < 20; i++) {
+                  idle.coordinator.startScheduledJobs(InstantSource.fixed(now)).join();
+                }
+                return requests.get() == 0;
+              });
+      assertThat(new CatalogView(idle.catalog.snapshot()).list(JobEntry.KEYSPACE)).hasSize(1);
+      assertThat(requests).as("a read is counted").hasPositiveValue();
+    }
+  }
+}
