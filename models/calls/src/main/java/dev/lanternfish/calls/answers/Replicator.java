@@ -27,11 +27,14 @@ final class Replicator {
   /** Rows wait for the holder, so another is preferred to one that has lately taken this long. */
   private static final long LATE_NANOS = MILLISECONDS.toNanos(200);
 
-  private final Rpc rpc;
+  /** The other workers among some members, the best holder first. */
+ private record Ranking(List<Member> members, List<Member> holders) {}
+
+ private final Rpc rpc;
   private final Membership membership;
   private final Loop loop;
   private final Map<Peer, Long> silentSince = new ConcurrentHashMap<>();
-  private final Map<Peer, Long> lateSince = new ConcurrentHashMap<>();
+  private final Map<Peer, Long> lateSince = new ConcurrentHashMap<>(); private volatile Ranking ranking = new Ranking(List.of(), List.of());
 
   Replicator(Rpc rpc, Membership membership, Loop loop) {
     this.loop = loop;
@@ -75,16 +78,35 @@ final class Replicator {
 
   /** A fixed one of the workers that answer, on another host if there is one. */
   private @Nullable Peer choose() {
-    Peer self = rpc.self();
-    return membership.members().stream()
-        .filter(member -> member.role() == Member.Role.WORKER && !member.peer().equals(self))
+    Ranking known = ranking;
+    List<Member> members = membership.members();
+    if (!members.equals(known.members())) {
+      known = new Ranking(members, rank(members));
+      ranking = known;
+    }
+    if (silentSince.isEmpty() && lateSince.isEmpty()) {
+      return known.holders().isEmpty() ? null : known.holders().getFirst().peer();
+    }
+    return known.holders().stream()
         .min(
             Comparator.comparing((Member member) -> silentSince.containsKey(member.peer()))
-                .thenComparing(member -> !member.isActiveWorker())
-                .thenComparing(member -> member.peer().host().equals(self.host()))
-                .thenComparing(member -> lateSince.containsKey(member.peer()))
-                .thenComparing(member -> ShardAssignment.hash(self.name() + " " + member.name())))
+                .thenComparing(this::drawbacks)
+                .thenComparing(member -> lateSince.containsKey(member.peer())))
         .map(Member::peer)
         .orElse(null);
+  }
+
+  private List<Member> rank(List<Member> members) {
+    Peer self = rpc.self();
+    return members.stream()
+        .filter(member -> member.role() == Member.Role.WORKER && !member.peer().equals(self))
+        .sorted(
+            Comparator.comparing(this::drawbacks)
+                .thenComparing(member -> ShardAssignment.hash(self.name() + " " + member.name())))
+        .toList();
+  }
+
+  private int drawbacks(Member holder) {
+    return (holder.isActiveWorker() ? 0 : 2) + (holder.peer().host().equals(rpc.self().host()) ? 1 : 0);
   }
 }

@@ -33,7 +33,7 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
   final Map<Integer, InboundLane> lanes = new LinkedHashMap<>();
   private final List<InboundLane> changed = new ArrayList<>();
   private final Deque<Waiting> waiting = new ArrayDeque<>();
-  private final Link link;
+  private final Flusher.Flushable ifReplicaIsSlow = this::flushIfReplicating; private final Link link;
   private final Loop loop;
   private final Outbox outbox;
   private final Flusher flusher;
@@ -103,8 +103,7 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
         .thenRun(
             () -> {
               replicating = false;
-              due.forEach(Runnable::run);
-              outbox.flush();
+              due.forEach(Runnable::run); flushReady();
               if (flushedMeanwhile) {
                 flush();
               }
@@ -150,14 +149,23 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
   }
 
   @Override
-  public void flush() {
-    changed.forEach(InboundLane::flushed);
-    changed.clear();
-    outbox.flush();
+  public void flush() { flushReady();
     if (replicating) {
       flushedMeanwhile = true;
-    } else if (!unreplicated.isEmpty()) {
+    } else if (!unreplicated.isEmpty()) { replicate(); } }
+
+  /** The other frames wait for the answers' replica, to share their message, unless it is slow. */
+  @Override
+  public void flushRound() {
+    if (replicating || unreplicated.isEmpty()) {
+      flush();
+    } else {
       replicate();
+      flusher.later(ifReplicaIsSlow);
     }
   }
+
+  private void flushIfReplicating() { if (replicating) { flushReady(); } }
+
+  private void flushReady() { changed.forEach(InboundLane::flushed); changed.clear(); outbox.flush(); }
 }

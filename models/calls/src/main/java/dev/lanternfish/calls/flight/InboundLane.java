@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import dev.lanternfish.calls.wire.Rounds;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -61,7 +62,7 @@ final class InboundLane implements AskPage.Lane {
   }
 
   /** The link that the lane is on. */
-  interface Reply {
+  interface Reply extends Rounds.Member {
     void send(Frame.ToAsker frame);
 
     /** {@code share} is charged for as long as the answer waits for the link. */
@@ -96,6 +97,11 @@ final class InboundLane implements AskPage.Lane {
   private @Nullable Prompt prompt;
   private @Nullable OwnedSite site;
   private @Nullable OutcomeTable outcomes;
+
+ /** Those of its latest site. */
+ private @Nullable Rounds rounds;
+
+
   private int departed;
   private int departedAsTold;
   private boolean changed;
@@ -138,8 +144,7 @@ final class InboundLane implements AskPage.Lane {
     return site;
   }
 
-  void attach(OwnedSite site) {
-    this.site = site;
+  void attach(OwnedSite site) { this.site = site; rounds = site.rounds();
   }
 
   void ask(OwnedSite own, int askId, CallKey key, @Nullable Slice text) {
@@ -166,7 +171,7 @@ final class InboundLane implements AskPage.Lane {
       flusher.soon(pages.getLast());
     }
     pages.getLast().add(askId, key, text, ASK_BYTES + textBytes);
-    asksInPages++;
+    asksInPages++; rounds().count(1, 1);
   }
 
   /** Has the ask join the flight of its key, if there is room. */
@@ -241,9 +246,16 @@ final class InboundLane implements AskPage.Lane {
   @Override
   public void answer(int askId, Result result, Frame.Source source, Room.Share share) {
     link.answer(new Frame.Answered(id, askId, source, result), share);
-    int open = asks.size() + asksInPages;
-    heldFrames++;
-    flushLink(open > 0 && awaitsAll() ? 0 : heldFrames, open);
+    if (!holdsForRound(false)) { int open = asks.size() + asksInPages; heldFrames++; flushLink(open > 0 && awaitsAll() ? 0 : heldFrames, open); } }
+
+  private Rounds rounds() { return requireNonNull(rounds); }
+
+  /** Says whether the statement's next round takes the frame that this lane now has to send. */
+  private boolean holdsForRound(boolean fillsQueue) {
+    if (hurried || !rounds().apply()) { return false; }
+    noteChange();
+    rounds().hold(link, fillsQueue);
+    return true;
   }
 
   /**
@@ -261,7 +273,7 @@ final class InboundLane implements AskPage.Lane {
   @Override
   public void ended(AskPage page, int count) {
     pages.remove(page);
-    asksInPages -= count;
+    asksInPages -= count; rounds().count(-count, -count);
   }
 
   /** Gives each ask its own record, for whatever singles one out. */
@@ -345,13 +357,9 @@ final class InboundLane implements AskPage.Lane {
     }
   }
 
-  private void flushLink(int held, int open) {
-    if (!changed) {
-      changed = true;
-      link.changed(this);
-    }
-    link.flush(held, open);
-  }
+  private void noteChange() { if (!changed) { changed = true; link.changed(this); } }
+
+private void flushLink(int held, int open) { noteChange(); link.flush(held, open); }
 
   private void send(Frame.ToAsker frame) {
     link.send(frame);
@@ -377,7 +385,7 @@ final class InboundLane implements AskPage.Lane {
       this.id = id;
       this.share = share;
       share.hold(nextAskBytes());
-      ownQuestion.asks++;
+      ownQuestion.asks++; rounds().count(1, 1);
     }
 
     Flight.Interest interest() {
@@ -392,10 +400,7 @@ final class InboundLane implements AskPage.Lane {
       if (!hasDeparted) {
         hasDeparted = true;
         departed++;
-        heldDepartures++;
-        if (isSmall()) {
-          flushLink(0, 1);
-        } else {
+        heldDepartures++; rounds().count(0, -1); if (isSmall()) { flushLink(0, 1); } else if (!holdsForRound(true)) {
           flushLink(heldDepartures, Flusher.URGENT_SHARE * (asks.size() - departed));
         }
       }
@@ -461,7 +466,7 @@ final class InboundLane implements AskPage.Lane {
       boolean waited = asks.remove(id, this);
       checkState(waited, "an ask ended twice");
       share.hold(-ASK_BYTES - (--ownQuestion.asks == 0 ? ownQuestion.bytes : 0));
-      departed -= hasDeparted ? 1 : 0;
+      departed -= hasDeparted ? 1 : 0; rounds().count(-1, hasDeparted ? 0 : -1);
       if (entering) {
         share.holdAnswer(-heldBytes);
       }

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import dev.lanternfish.calls.wire.Rounds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.calls.answers.AnswerStore;
@@ -62,7 +63,7 @@ final class OwnedStatement implements Account.Spender {
   private final Services services;
   private final Account account;
   private final Room.Share share;
-  private final Runnable onEnd;
+  private final Rounds rounds; private final Runnable onEnd;
   private final Map<CallSite, OwnedSite> sites = new LinkedHashMap<>();
   private final Map<Model, StatementAnswers> answers = new LinkedHashMap<>();
   private final Map<Model, Fusion> fusions = new HashMap<>();
@@ -74,7 +75,7 @@ final class OwnedStatement implements Account.Spender {
     this.services = services;
     this.account = account;
     this.share = share;
-    this.onEnd = onEnd;
+    this.onEnd = onEnd; rounds = new Rounds(services.flusher(), account.statement().workload().job());
     fedAt = services.loop().nanos();
     share.onDrained(() -> answers.values().forEach(each -> services.flusher().soon(each.searches)));
   }
@@ -126,8 +127,7 @@ final class OwnedStatement implements Account.Spender {
         account.statement().models().deferral().survey() instanceof Deferral.Survey survey
                 && survey.routes().containsKey(site.id())
             ? new SiteSurvey(services.shortfalls(), survey, site, queue)
-            : null,
-        share,
+            : null, share, rounds,
         account.statement().models().cache() != ModelSettings.Cache.OFF,
         now -> fedAt = now,
         this::fail);

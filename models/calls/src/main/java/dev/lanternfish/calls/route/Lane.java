@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.route;
 
+import dev.lanternfish.calls.wire.Rounds;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.core.SqlException;
@@ -33,7 +34,10 @@ final class Lane implements PendingCall.Place {
     /** Whether the call's shard is still the lane's owner's. */
     boolean belongs(PendingCall call, Lane lane);
 
-    void route(PendingCall call);
+    /** Those of its statement at this node. */
+ Rounds rounds();
+
+ void route(PendingCall call);
 
     /** Its owner needs the text, or has given up the call. */
     void returned(PendingCall call);
@@ -59,11 +63,14 @@ final class Lane implements PendingCall.Place {
   }
 
   /** The link that it shares with other lanes. */
-  interface Wire {
+  interface Wire extends Rounds.Member {
     Peer owner();
 
     /** Has {@link #write} called, the sooner the larger a part {@code held} is of {@code open}. */
     void schedule(Lane lane, int held, int open);
+
+ /** Has {@link #write} called at the next flush. */
+ void ready(Lane lane);
 
     void send(Frame.ToOwner frame);
 
@@ -82,14 +89,14 @@ final class Lane implements PendingCall.Place {
   /** Whether its worker stands in for late owners. */
   final boolean substitute;
 
-  private final Deque<PendingCall> unsent = new ArrayDeque<>();
+  private final Rounds rounds; private final Deque<PendingCall> unsent = new ArrayDeque<>();
   private final Map<Integer, PendingCall> sent = new HashMap<>();
   private double window = Double.POSITIVE_INFINITY;
   private @Nullable KeyMaker keys;
   private int lastId;
   private int departed;
 
-  Lane(int id, CallSite site, Client client, Wire wire, boolean substitute) {
+  Lane(int id, CallSite site, Client client, Wire wire, boolean substitute) { rounds = client.rounds();
     this.substitute = substitute;
     this.id = id;
     this.site = site;
@@ -99,8 +106,9 @@ final class Lane implements PendingCall.Place {
 
   void add(PendingCall call) {
     unsent.add(call);
-    wake();
-  }
+   if (goesInRounds() && !call.urgent) { wire.ready(this); rounds.hold(wire, true); } else { wake(); } }
+
+  private boolean goesInRounds() { return window == Double.POSITIVE_INFINITY && !substitute && rounds.apply(); }
 
   /** Its calls that have no request behind them yet, here or at the owner. */
   int queued() {
@@ -140,7 +148,7 @@ final class Lane implements PendingCall.Place {
     }
     call.place = this;
     call.id = ++lastId;
-    sent.put(call.id, call);
+    sent.put(call.id, call); rounds.count(1, 1);
     boolean peek = call.offer != null || (client.isReplaying() && !call.returned && !substitute);
     try {
       if (call.offer instanceof Result offered) {
@@ -164,7 +172,7 @@ final class Lane implements PendingCall.Place {
 
   @Override
   public void withdraw(PendingCall call) {
-    if (sent.remove(call.id, call)) {
+    if (sent.remove(call.id, call)) { rounds.count(-1, -1);
       wire.send(new Frame.Withdraw(id, call.id));
       wake();
     }
@@ -190,15 +198,14 @@ final class Lane implements PendingCall.Place {
 
   private void answered(Frame.Answered frame) {
     if (sent.remove(frame.id()) instanceof PendingCall call) {
-      window += WINDOW_GROWTH;
-      wake();
+      rounds.count(-1, -1); window += WINDOW_GROWTH; if (!goesInRounds()) { wake(); }
       client.answered(call, frame);
     }
   }
 
   private void returned(Frame.Returned frame) {
     PendingCall call = sent.remove(frame.id());
-    if (call != null && frame.busy()) {
+    if (call != null) { rounds.count(-1, -1); } if (call != null && frame.busy()) {
       window = sent.size();
       unsent.add(call);
     } else if (call != null) {
@@ -213,14 +220,13 @@ final class Lane implements PendingCall.Place {
   }
 
   private void departed(int count) {
-    client.departed(count - departed);
+    client.departed(count - departed); rounds.count(0, departed - count);
     departed = count;
   }
 
   /** Called now and then: offers the owner a little more, in case no answer comes to do so. */
   void widen() {
-    window += 1 + window * WINDOW_GROWTH;
-    wake();
+    window += 1 + window * WINDOW_GROWTH; if (!goesInRounds()) { wake(); }
   }
 
   /** Whether the owner has calls whose shards are no longer its own. */
@@ -255,8 +261,7 @@ final class Lane implements PendingCall.Place {
   /** Ends the lane, and returns its calls. */
   List<PendingCall> drain() {
     List<PendingCall> calls = new ArrayList<>(sent.values());
-    calls.addAll(unsent);
-    sent.clear();
+    calls.addAll(unsent); rounds.count(-sent.size(), -sent.size()); sent.clear();
     unsent.clear();
     departed(0);
     return calls;

@@ -80,7 +80,11 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
   }
 
   @Override
-  public void send(Frame.ToOwner frame) {
+  public void ready(Lane lane) { ready.add(lane); }
+
+ @Override public void flushRound() { flush(); }
+
+ @Override public void send(Frame.ToOwner frame) {
     outbox.add(frame);
     flusher.soon(this);
   }

@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.route;
 
+import dev.lanternfish.core.statement.StatementContext;
+import com.google.common.collect.MapMaker;
+import dev.lanternfish.calls.wire.Rounds;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.wire.Flusher;
@@ -45,7 +48,11 @@ final class OwnerLinks {
   private final Map<Peer, OwnerLink> links = new LinkedHashMap<>();
   private final Set<Runnable> retries = new LinkedHashSet<>();
   private final List<Runnable> lateListeners = new CopyOnWriteArrayList<>();
-  private boolean strays;
+  
+  /** By statement. Each lasts while one of its tasks refers to it. */
+  private final Map<String, Rounds> rounds = new MapMaker().weakValues().makeMap();
+
+ private boolean strays;
 
   OwnerLinks(Rpc rpc, Membership membership, Loop loop, Flusher flusher, Parts parts) {
     this.parts = parts;
@@ -59,7 +66,10 @@ final class OwnerLinks {
     loop.repeat(this::beat, BEAT_EVERY.toNanos());
   }
 
-  @Nullable OwnerLink linkFor(Pool pool, int shard) {
+  /** Any thread. */
+ Rounds roundsOf(StatementContext statement) { return rounds.computeIfAbsent(statement.id(), _ -> new Rounds(flusher, statement.workload().job())); }
+
+ @Nullable OwnerLink linkFor(Pool pool, int shard) {
     return linkFor(routes.assignment(pool), shard);
   }
 

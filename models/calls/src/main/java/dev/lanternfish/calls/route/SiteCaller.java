@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.route;
 
+import dev.lanternfish.calls.wire.Rounds;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -80,7 +81,7 @@ final class SiteCaller implements Lane.Client {
   private final Services services;
   private final StatementContext statement;
   private final CallSite site;
-  private final Task task;
+  private final Task task; private final Rounds rounds;
 
   /** Null if the owners keep the statement's outcomes. */
   private final @Nullable CentralTable table;
@@ -118,7 +119,7 @@ final class SiteCaller implements Lane.Client {
     this.services = services;
     this.statement = statement;
     this.site = site;
-    this.task = task;
+    this.task = task; rounds = services.owners().roundsOf(statement);
     table =
         Epoch.isCentral(task.epoch())
             ? services.tables().table(statement, task.epoch(), CacheNamespace.of(site.model()))
@@ -219,8 +220,9 @@ final class SiteCaller implements Lane.Client {
     deliver(call, first.result(), source);
   }
 
-  @Override
-  public void route(PendingCall call) {
+  @Override public Rounds rounds() { return rounds; }
+
+ @Override public void route(PendingCall call) {
     if (task.failure() instanceof SqlException failure) {
       call.fail(failure);
       return;

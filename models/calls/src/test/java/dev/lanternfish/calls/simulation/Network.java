@@ -44,6 +44,11 @@ final class Network {
   long starvedPeriod = Timeline.nanos(0.5);
 
   long requestBytes;
+
+ /** How many have been sent on links. */
+ long messages;
+
+
   long mostQueuedBytes;
   private final Timeline time;
   private final Map<Peer, Port> ports = new HashMap<>();
@@ -202,7 +207,7 @@ final class Network {
     @Override
     public void send(ByteBuf message) {
       int bytes = message.readableBytes();
-      queuedBytes += bytes;
+      messages++; queuedBytes += bytes;
       mostQueuedBytes = Math.max(mostQueuedBytes, queuedBytes);
       lastArrival =
           Math.max(lastArrival, time.now() + delayTo(peer()))

@@ -254,7 +254,7 @@ final class Run {
     askMore();
   }
 
-  private ModelCaller callerOn(World.Node node) {
+  ModelCaller callerOn(World.Node node) {
     callers.add(node.path.router.caller(context, epoch.id()));
     return callers.getLast();
   }
