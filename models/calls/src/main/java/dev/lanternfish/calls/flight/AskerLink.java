@@ -17,34 +17,29 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The lanes from one asking node. Answers wait on the heap until they would outlive this node, so
- * that no other owner can give their statement another, and then while the link is full.
+ * The lanes from one asking node. Answers wait on the heap, in pages, until they would outlive this
+ * node, so that no other owner can give their statement another, and then while the link is full.
  */
 final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
-  private static final int REPLICATE_AT_BYTES = 256 << 10;
-
-  private record Waiting(Frame.Answered frame, Room.Share share) {
-    long bytes() {
-      int value = frame.result() instanceof Result.Value(byte[] bytes) ? bytes.length : 0;
-      return (long) InboundLane.ASK_BYTES + value;
-    }
-  }
+  private static final int REPLICATE_AT_PAGES = 8;
 
   final Map<Integer, InboundLane> lanes = new LinkedHashMap<>();
+
   private final List<InboundLane> changed = new ArrayList<>();
-  private final Deque<Waiting> waiting = new ArrayDeque<>();
-  private final Flusher.Flushable ifReplicaIsSlow = this::flushIfReplicating; private final Link link;
+  private final Flusher.Flushable ifReplicaIsSlow = this::flushIfReplicating;
+  private final Link link;
   private final Loop loop;
   private final Outbox outbox;
   private final Flusher flusher;
   private final AnswerStore storage;
 
-  /** What is done once the puts so far are replicated. */
-  private List<Runnable> unreplicated = new ArrayList<>();
+  /** The answers that may go once the puts so far are replicated. */
+  private Deque<HeldAnswers> unreplicated = new ArrayDeque<>();
 
-  private long unreplicatedBytes;
+  private final Deque<HeldAnswers> replicated = new ArrayDeque<>();
   private boolean replicating;
   private boolean flushedMeanwhile;
+  private boolean awaitsLink;
 
   AskerLink(Link link, Loop loop, Flusher flusher, AnswerStore storage) {
     this.storage = storage;
@@ -65,37 +60,42 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
 
   @Override
   public void send(Frame.ToAsker frame) {
-    if (frame instanceof Frame.Failed && (replicating || !unreplicated.isEmpty())) {
+    if (!(frame instanceof Frame.Failed)) {
+      outbox.add(frame);
+    } else if (replicating || !unreplicated.isEmpty()) {
       // The answers before it may be all that the statement needs.
-      unreplicated.add(() -> outbox.add(frame));
+      lastPageOf(unreplicated).follow(frame);
     } else {
+      writeAnswers();
       outbox.add(frame);
     }
   }
 
   @Override
-  public void answer(Frame.Answered frame, Room.Share share) {
-    if (storage.isReplicated()) {
-      deliver(frame, share);
+  public void answer(int lane, int id, Frame.Source source, Result result, Room.Share share) {
+    Deque<HeldAnswers> pages = storage.isReplicated() ? replicated : unreplicated;
+    HeldAnswers page = lastPageOf(pages);
+    page.add(lane, id, source, result, share);
+    if (!page.isFull()) {
       return;
     }
-    long bytes = new Waiting(frame, share).bytes();
-    share.holdAnswer(bytes);
-    unreplicated.add(
-        () -> {
-          deliver(frame, share);
-          share.holdAnswer(-bytes);
-        });
-    unreplicatedBytes += bytes;
-    if (unreplicatedBytes > REPLICATE_AT_BYTES) {
+    if (pages == replicated) {
+      writeAnswers();
+    } else if (pages.size() >= REPLICATE_AT_PAGES) {
       flusher.soon(this);
     }
   }
 
+  private static HeldAnswers lastPageOf(Deque<HeldAnswers> pages) {
+    if (pages.isEmpty() || pages.getLast().isFull()) {
+      pages.add(new HeldAnswers());
+    }
+    return pages.getLast();
+  }
+
   private void replicate() {
-    List<Runnable> due = unreplicated;
-    unreplicated = new ArrayList<>();
-    unreplicatedBytes = 0;
+    Deque<HeldAnswers> due = unreplicated;
+    unreplicated = new ArrayDeque<>();
     replicating = true;
     flushedMeanwhile = false;
     storage
@@ -103,38 +103,29 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
         .thenRun(
             () -> {
               replicating = false;
-              due.forEach(Runnable::run); flushReady();
+              replicated.addAll(due);
               if (flushedMeanwhile) {
                 flush();
+              } else {
+                flushReady();
               }
             });
   }
 
-  private void deliver(Frame.Answered frame, Room.Share share) {
-    if (waiting.isEmpty() && link.isWritable()) {
-      outbox.add(frame);
-      return;
-    }
-    if (waiting.isEmpty()) {
-      link.whenWritable().thenRunAsync(this::drain, loop);
-    }
-    Waiting answer = new Waiting(frame, share);
-    waiting.add(answer);
-    share.holdAnswer(answer.bytes());
-  }
-
   /** A closed link drops what it is sent. */
-  private void drain() {
-    while ((link.isWritable() || link.closed().isDone())
-        && waiting.poll() instanceof Waiting next) {
-      if (lanes.containsKey(next.frame().lane())) {
-        outbox.add(next.frame());
-      }
-      next.share().holdAnswer(-next.bytes());
+  private void writeAnswers() {
+    while (!replicated.isEmpty() && (link.isWritable() || link.closed().isDone())) {
+      replicated.remove().send(lanes::containsKey, outbox::add);
     }
-    outbox.flush();
-    if (!waiting.isEmpty()) {
-      link.whenWritable().thenRunAsync(this::drain, loop);
+    if (!replicated.isEmpty() && !awaitsLink) {
+      awaitsLink = true;
+      link.whenWritable()
+          .thenRunAsync(
+              () -> {
+                awaitsLink = false;
+                flushReady();
+              },
+              loop);
     }
   }
 
@@ -149,10 +140,14 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
   }
 
   @Override
-  public void flush() { flushReady();
+  public void flush() {
+    flushReady();
     if (replicating) {
       flushedMeanwhile = true;
-    } else if (!unreplicated.isEmpty()) { replicate(); } }
+    } else if (!unreplicated.isEmpty()) {
+      replicate();
+    }
+  }
 
   /** The other frames wait for the answers' replica, to share their message, unless it is slow. */
   @Override
@@ -165,7 +160,16 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
     }
   }
 
-  private void flushIfReplicating() { if (replicating) { flushReady(); } }
+  private void flushIfReplicating() {
+    if (replicating) {
+      flushReady();
+    }
+  }
 
-  private void flushReady() { changed.forEach(InboundLane::flushed); changed.clear(); outbox.flush(); }
+  private void flushReady() {
+    writeAnswers();
+    changed.forEach(InboundLane::flushed);
+    changed.clear();
+    outbox.flush();
+  }
 }

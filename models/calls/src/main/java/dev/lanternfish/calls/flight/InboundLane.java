@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.flight;
 
+import io.airlift.slice.Slices;
+import dev.lanternfish.calls.wire.Numbered;
 import dev.lanternfish.calls.wire.Rounds;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
@@ -66,7 +68,7 @@ final class InboundLane implements AskPage.Lane {
     void send(Frame.ToAsker frame);
 
     /** {@code share} is charged for as long as the answer waits for the link. */
-    void answer(Frame.Answered frame, Room.Share share);
+    void answer(int lane, int id, Frame.Source source, Result result, Room.Share share);
 
     /** Has the link flushed, the sooner the larger a part {@code held} is of {@code open}. */
     void flush(int held, int open);
@@ -85,7 +87,7 @@ final class InboundLane implements AskPage.Lane {
   private final Flusher flusher;
 
   // An open ask is in a flight, or in a page.
-  private final Map<Integer, Ask> asks = new HashMap<>();
+  private final Numbered<Ask> asks = new Numbered<>();
   private final Deque<AskPage> pages = new ArrayDeque<>();
   private int asksInPages;
 
@@ -147,7 +149,15 @@ final class InboundLane implements AskPage.Lane {
   void attach(OwnedSite site) { this.site = site; rounds = site.rounds();
   }
 
-  void ask(OwnedSite own, int askId, CallKey key, @Nullable Slice text) {
+  /** Stops if the statement fails meanwhile, which ends all its asks. */
+  void ask(Frame.Asks page) {
+    for (int i = 0; i < page.keys().length && site instanceof OwnedSite own; i++) {
+      byte[] text = page.texts()[i];
+      ask(own, page.firstId() + i, page.keys()[i], text == null ? null : Slices.wrappedBuffer(text));
+    }
+  }
+
+  private void ask(OwnedSite own, int askId, CallKey key, @Nullable Slice text) {
     if (++asksInAll <= FEW_ASKS) {
       lastAskedAt = loop.nanos();
     }
@@ -245,8 +255,7 @@ final class InboundLane implements AskPage.Lane {
   /** The result must be the one in the table of outcomes. */
   @Override
   public void answer(int askId, Result result, Frame.Source source, Room.Share share) {
-    link.answer(new Frame.Answered(id, askId, source, result), share);
-    if (!holdsForRound(false)) { int open = asks.size() + asksInPages; heldFrames++; flushLink(open > 0 && awaitsAll() ? 0 : heldFrames, open); } }
+    link.answer(id, askId, source, result, share); if (holdsForRound(false)) { rounds().weigh(HeldAnswers.bytesOf(result)); } else { int open = asks.size() + asksInPages; heldFrames++; flushLink(open > 0 && awaitsAll() ? 0 : heldFrames, open); } }
 
   private Rounds rounds() { return requireNonNull(rounds); }
 
@@ -330,7 +339,7 @@ final class InboundLane implements AskPage.Lane {
   void detach() {
     boolean hadAsks = asks.size() + asksInPages > 0;
     endPages((askId, _, _) -> giveBack(askId, true));
-    for (Ask ask : List.copyOf(asks.values())) {
+    for (Ask ask : asks.values()) {
       ask.leave();
       giveBack(ask.id, true);
     }
@@ -343,7 +352,7 @@ final class InboundLane implements AskPage.Lane {
 
   void close() {
     endPages((_, _, _) -> {});
-    List.copyOf(asks.values()).forEach(Ask::leave);
+    asks.values().forEach(Ask::leave);
   }
 
   /** The link is being flushed. */
@@ -463,8 +472,7 @@ private void flushLink(int held, int open) { noteChange(); link.flush(held, open
     }
 
     private void end() {
-      boolean waited = asks.remove(id, this);
-      checkState(waited, "an ask ended twice");
+      checkState(asks.remove(id) == this, "an ask ended twice");
       share.hold(-ASK_BYTES - (--ownQuestion.asks == 0 ? ownQuestion.bytes : 0));
       departed -= hasDeparted ? 1 : 0; rounds().count(-1, hasDeparted ? 0 : -1);
       if (entering) {

@@ -169,10 +169,7 @@ public final class Owner {
 
   private void receive(AskerLink link, Frame.ToOwner frame) {
     switch (frame) {
-      case Frame.Ask(int lane, int id, CallKey key, Slice text) ->
-          take(link.lane(lane), (to, site) -> to.ask(site, id, key, text));
-      case Frame.Peek(int lane, int id, CallKey key) ->
-          take(link.lane(lane), (to, site) -> to.ask(site, id, key, null));
+      case Frame.Asks asks -> take(link.lane(asks.lane()), (to, _) -> to.ask(asks));
       case Frame.Offer(int lane, int id, CallKey key, Result result) ->
           take(link.lane(lane), (to, _) -> to.pursue(id, key, null, result));
       case Frame.Open open ->

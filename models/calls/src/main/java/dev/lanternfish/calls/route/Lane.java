@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.route;
 
+import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.calls.wire.Numbered;
 import dev.lanternfish.calls.wire.Rounds;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
@@ -42,7 +44,7 @@ final class Lane implements PendingCall.Place {
     /** Its owner needs the text, or has given up the call. */
     void returned(PendingCall call);
 
-    void answered(PendingCall call, Frame.Answered frame);
+    void answered(PendingCall call, Frame.Source source, Result result);
 
     /** So many more of the lane's calls have a request behind them; fewer, as those end. */
     void departed(int more);
@@ -90,7 +92,7 @@ final class Lane implements PendingCall.Place {
   final boolean substitute;
 
   private final Rounds rounds; private final Deque<PendingCall> unsent = new ArrayDeque<>();
-  private final Map<Integer, PendingCall> sent = new HashMap<>();
+  private final Numbered<PendingCall> sent = new Numbered<>();
   private double window = Double.POSITIVE_INFINITY;
   private @Nullable KeyMaker keys;
   private int lastId;
@@ -117,8 +119,7 @@ final class Lane implements PendingCall.Place {
 
   /** Calls may wait for company while the owner has many open, and more than these to send. */
   private void wake() {
-    if (!unsent.isEmpty() && sent.size() < window) {
-      wire.schedule(
+    if (maySend()) { wire.schedule(
           this,
           unsent.size(),
           Math.min(sent.size(), Flusher.URGENT_SHARE * (sent.size() - departed)));
@@ -127,52 +128,77 @@ final class Lane implements PendingCall.Place {
 
   /** Writes one turn's worth, so that lanes share the link. Says whether it has more. */
   boolean write() {
-    for (long bytes = 0; !unsent.isEmpty() && sent.size() < window; ) {
-      if (bytes >= BYTES_PER_TURN) {
-        return true;
-      }
-      PendingCall call = unsent.remove();
-      if (!call.ended) {
-        bytes += write(call);
-      }
-    }
-    return false;
-  }
-
-  private int write(PendingCall call) {
-    int questionBytes = 0;
-    if (call.keys != keys) {
-      keys = call.keys;
-      questionBytes = keys.question.instruction().length();
-      wire.write(new Frame.Options(id, keys.question));
-    }
-    call.place = this;
-    call.id = ++lastId;
-    sent.put(call.id, call); rounds.count(1, 1);
-    boolean peek = call.offer != null || (client.isReplaying() && !call.returned && !substitute);
-    try {
+    List<PendingCall> page = new ArrayList<>();
+    boolean peeks = client.isReplaying() && !substitute;
+    long bytes = 0;
+    while (bytes < BYTES_PER_TURN && maySend()) {
+      PendingCall call = unsent.element();
+ if (!page.isEmpty() && (call.keys != keys || call.offer != null)) { writePage(page, peeks); continue; }
+ if (unsent.remove().ended) { continue; }
+      bytes += FRAME_BYTES + writeOptions(call.keys);
+      call.place = this;
+      call.id = ++lastId;
+      sent.put(call.id, call);
+      rounds.count(1, 1);
       if (call.offer instanceof Result offered) {
         wire.write(new Frame.Offer(id, call.id, call.key, offered));
-      } else if (peek) {
-        wire.write(new Frame.Peek(id, call.id, call.key));
+        writeHedge(call);
+        bytes += offered instanceof Result.Value(byte[] value) ? value.length : 0;
       } else {
-        wire.write(new Frame.Ask(id, call.id, call.key, Slices.wrappedBuffer(call.text.read())));
+        page.add(call);
+        bytes += peeks && !call.returned ? 0 : call.text.length();
       }
-      if (call.urgent) {
-        wire.write(new Frame.Hedge(id, call.id));
+    }
+    writePage(page, peeks);
+    return maySend();
+  }
+
+  private boolean maySend() {
+    return !unsent.isEmpty() && sent.size() < window;
+  }
+
+  /** Returns about how many bytes that took. */
+  private int writeOptions(KeyMaker next) {
+    if (next == keys) {
+      return 0;
+    }
+    keys = next;
+    wire.write(new Frame.Options(id, next.question));
+    return next.question.instruction().length();
+  }
+
+  /** Empties the list, whose calls have ids that follow one another. */
+  private void writePage(List<PendingCall> page, boolean peeks) {
+    if (page.isEmpty()) {
+      return;
+    }
+    var asks =
+        new Frame.Asks(id, page.getFirst().id, new CallKey[page.size()], new byte[page.size()][]);
+    try {
+      for (int i = 0; i < page.size(); i++) {
+        PendingCall call = page.get(i);
+        asks.keys()[i] = call.key;
+        if (!peeks || call.returned) {
+          asks.texts()[i] = call.text.read();
+        }
       }
+      wire.write(asks);
+      page.forEach(this::writeHedge);
     } catch (SqlException diskFailed) {
       client.fail(diskFailed);
     }
-    return FRAME_BYTES
-        + questionBytes
-        + (call.offer instanceof Result.Value(byte[] value) ? value.length : 0)
-        + (peek ? 0 : call.text.length());
+    page.clear();
+  }
+
+  private void writeHedge(PendingCall call) {
+    if (call.urgent) {
+      wire.write(new Frame.Hedge(id, call.id));
+    }
   }
 
   @Override
   public void withdraw(PendingCall call) {
-    if (sent.remove(call.id, call)) { rounds.count(-1, -1);
+    if (sent.get(call.id) == call) { sent.remove(call.id); rounds.count(-1, -1);
       wire.send(new Frame.Withdraw(id, call.id));
       wake();
     }
@@ -187,7 +213,7 @@ final class Lane implements PendingCall.Place {
 
   void receive(Frame.ToLane frame) {
     switch (frame) {
-      case Frame.Answered answered -> answered(answered);
+      
       case Frame.Returned returned -> returned(returned);
       case Frame.Departed(int _, int count) -> departed(count);
       case Frame.Held(int _, int callId) -> held(callId);
@@ -196,10 +222,9 @@ final class Lane implements PendingCall.Place {
     }
   }
 
-  private void answered(Frame.Answered frame) {
-    if (sent.remove(frame.id()) instanceof PendingCall call) {
+  void answered(int callId, Frame.Source source, Result result) { if (sent.remove(callId) instanceof PendingCall call) {
       rounds.count(-1, -1); window += WINDOW_GROWTH; if (!goesInRounds()) { wake(); }
-      client.answered(call, frame);
+      client.answered(call, source, result);
     }
   }
 
@@ -235,9 +260,7 @@ final class Lane implements PendingCall.Place {
   }
 
   /** The calls that its worker has. */
-  Collection<PendingCall> sent() {
-    return sent.values();
-  }
+  List<PendingCall> sent() { return sent.values(); }
 
   void rerouteUnsent() {
     List<PendingCall> held = List.copyOf(unsent);
@@ -260,7 +283,7 @@ final class Lane implements PendingCall.Place {
 
   /** Ends the lane, and returns its calls. */
   List<PendingCall> drain() {
-    List<PendingCall> calls = new ArrayList<>(sent.values());
+    List<PendingCall> calls = sent.values();
     calls.addAll(unsent); rounds.count(-sent.size(), -sent.size()); sent.clear();
     unsent.clear();
     departed(0);

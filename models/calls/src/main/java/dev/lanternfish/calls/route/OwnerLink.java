@@ -118,11 +118,19 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
 
   void receive(Frame.ToAsker frame) {
     silentChecks = 0;
-    if (frame instanceof Frame.Pong) {
+    if (frame instanceof Frame.Answers answers) { receive(answers); } else if (frame instanceof Frame.Pong) {
       pulse.ponged();
     } else if (frame instanceof Frame.ToLane toLane
         && lanes.get(toLane.lane()) instanceof Lane lane) {
       lane.receive(toLane);
+    }
+  }
+
+  private void receive(Frame.Answers answers) {
+    Lane lane = null;
+    for (int i = 0; i < answers.count(); i++) {
+      if (lane == null || lane.id != answers.lanes()[i]) { lane = lanes.get(answers.lanes()[i]); }
+      if (lane != null) { lane.answered(answers.ids()[i], answers.sources()[i], answers.results()[i]); }
     }
   }
 

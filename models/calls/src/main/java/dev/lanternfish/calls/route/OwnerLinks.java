@@ -73,7 +73,10 @@ final class OwnerLinks {
     return linkFor(routes.assignment(pool), shard);
   }
 
-  /** Null if all of the pool's owners are late. */
+  /** While this stays the same, so does each shard's link, if that has lanes. */
+ int routesVersion() { return routes.version(); }
+
+/** Null if all of the pool's owners are late. */
   @Nullable OwnerLink substituteFor(Pool pool, int shard) {
     return linkFor(routes.substitutes(pool), shard);
   }

@@ -35,7 +35,7 @@ abstract class PendingCall {
   @Nullable Place place;
   int id;
   boolean ended;
-  boolean urgent;
+  boolean urgent; private boolean seeksEarlier;
 
   /** Once an owner has given it back, it always takes its text along. */
   boolean returned;
@@ -48,7 +48,7 @@ abstract class PendingCall {
     this.text = text;
     current = both.current();
     key = both.earlier() == null ? current : both.earlier();
-    offer = both.earlier() == null ? null : NOT_FOUND;
+    seeksEarlier = !key.equals(current); offer = both.earlier() == null ? null : NOT_FOUND;
   }
 
   OutcomeKey outcomeKey() {
@@ -57,13 +57,12 @@ abstract class PendingCall {
 
   /** Whether it is looking under the key of an earlier release. */
   boolean seeksEarlierAnswer() {
-    return !key.equals(current);
+    return seeksEarlier;
   }
 
   /** Goes on to today's key, and offers there the answer that the earlier one had, if any. */
   void foundEarlier(Result result) {
-    key = current;
-    offer = result instanceof Result.Value ? result : null;
+    key = current; seeksEarlier = false; offer = result instanceof Result.Value ? result : null;
     place = null;
   }
 

@@ -27,7 +27,7 @@ final class Routes {
 
   private final Map<Pool, Optional<ShardAssignment>> substitutes =
       new MapMaker().weakKeys().makeMap();
-  private volatile Set<Peer> late = Set.of();
+  private int version; private volatile Set<Peer> late = Set.of();
 
   Routes(Membership membership, LongSupplier clock) {
     this.clock = clock;
@@ -97,7 +97,10 @@ final class Routes {
     return avoidedSince.values().removeIf(since -> now - since > AVOID_NANOS);
   }
 
-  void forget() {
+  /** Changes whenever a shard may have got another owner. */
+ int version() { return version; }
+
+ void forget() { version++;
     assignments.clear();
     substitutes.clear();
   }

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.route;
 
+import dev.lanternfish.cluster.ShardAssignment;
+import java.util.Arrays;
 import dev.lanternfish.calls.wire.Rounds;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -105,7 +107,7 @@ final class SiteCaller implements Lane.Client {
 
   // Only the loop touches the rest.
   private final Map<Lane.Wire, Lane> lanes = new LinkedHashMap<>();
-  private final Set<Peer> lapsedOwners = new HashSet<>();
+  private final @Nullable Lane[] laneByShard = new Lane[ShardAssignment.SHARDS]; private int routesVersion; private final Set<Peer> lapsedOwners = new HashSet<>();
   private List<PendingCall> unrouted = new ArrayList<>();
   private @Nullable Account account;
   private long freeInARow;
@@ -227,13 +229,21 @@ final class SiteCaller implements Lane.Client {
       call.fail(failure);
       return;
     }
-    OwnerLink link = ownerOf(call);
-    if (link == null) {
+    if (knownLane(call.key.shard()) instanceof Lane lane) { lane.add(call); reviewQueuesSoon(); return; }
+    OwnerLink link = ownerOf(call); if (link == null) {
       keepUnrouted(call);
     } else if (substitutes == null || !substitutes.tryTake(call, link)) {
-      lanes.computeIfAbsent(link, _ -> openLane(link)).add(call);
-      reviewQueuesSoon();
+      Lane lane = lanes.computeIfAbsent(link, _ -> openLane(link));
+  laneByShard[call.key.shard()] = lane;
+  lane.add(call); reviewQueuesSoon(); } }
+
+  /** Null unless the shard's calls go straight to a lane that an earlier one has found. */
+  private @Nullable Lane knownLane(int shard) {
+    if (routesVersion != services.owners().routesVersion()) {
+      routesVersion = services.owners().routesVersion();
+      Arrays.fill(laneByShard, null);
     }
+    return substitutes == null ? laneByShard[shard] : null;
   }
 
   private void reviewQueuesSoon() {
@@ -386,19 +396,19 @@ final class SiteCaller implements Lane.Client {
   }
 
   @Override
-  public void answered(PendingCall call, Frame.Answered frame) {
+  public void answered(PendingCall call, Frame.Source source, Result result) {
     endStall();
-    hitRate.answered(frame.source());
+    hitRate.answered(source);
     if (call.seeksEarlierAnswer()) {
-      call.foundEarlier(frame.result());
+      call.foundEarlier(result);
       route(call);
     } else if (table == null) {
-      deliver(call, frame.result(), frame.source());
+      deliver(call, result, source);
     } else {
       await(
           call,
-          table.enter(call.outcomeKey(), new SourcedResult(frame.result(), frame.source())),
-          first -> deliver(call, first.result(), frame.source()));
+          table.enter(call.outcomeKey(), new SourcedResult(result, source)),
+          first -> deliver(call, first.result(), source));
     }
   }
 

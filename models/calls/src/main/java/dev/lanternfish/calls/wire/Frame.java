@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.wire;
 
+import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Question;
@@ -31,10 +32,11 @@ public sealed interface Frame {
   /** The arguments besides the text, for the lane's asks from here on. */
   record Options(int lane, Question question) implements ToOwner {}
 
-  record Ask(int lane, int id, CallKey key, Slice text) implements ToOwner {}
-
-  /** An ask without its text. It is returned unless its answer is stored or being fetched. */
-  record Peek(int lane, int id, CallKey key) implements ToOwner {}
+  /**
+   * A page of asks, whose ids follow one another. One that has no text is returned unless its answer
+   * is stored or being fetched.
+   */
+  record Asks(int lane, int firstId, CallKey[] keys, byte[] @Nullable [] texts) implements ToOwner {}
 
   /**
    * An ask that is never bought. If no answer is stored, it ends with this result, and a value is
@@ -57,7 +59,8 @@ public sealed interface Frame {
 
   record Ping() implements ToOwner {}
 
-  record Answered(int lane, int id, Source source, Result result) implements ToLane {}
+  /** A page of answers, for any of the link's lanes. They fill the start of the arrays. */
+ record Answers(int count, int[] lanes, int[] ids, Source[] sources, Result[] results) implements ToAsker {}
 
   /** Gives an ask back. With {@code busy}, the lane should keep fewer open for a while. */
   record Returned(int lane, int id, boolean busy) implements ToLane {}

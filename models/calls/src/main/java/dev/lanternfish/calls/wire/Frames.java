@@ -27,16 +27,13 @@ public final class Frames {
   private enum Tag {
     OPEN,
     OPTIONS,
-    ASK,
-    PEEK,
+    ASKS,
     WITHDRAW,
     RECALL,
     HEDGE,
     CLOSE,
     PING,
-    VALUE,
-    ROW_FAILURE,
-    RETURNED,
+    ANSWERS, RETURNED,
     FAILED,
     DEPARTED,
     PONG,
@@ -46,7 +43,7 @@ public final class Frames {
   }
 
   private static final Tag[] TAGS = Tag.values();
-  private static final Frame.Source[] SOURCES = Frame.Source.values();
+  
 
   /** By their JSON. Most statements have equal sites, and each holds its model and its gateways. */
   private static final Map<Slice, CallSite> SITES =
@@ -60,18 +57,13 @@ public final class Frames {
 
   static void write(ByteBuf out, Frame frame) {
     switch (frame) {
-      case Frame.Ask(int lane, int id, CallKey key, Slice text) ->
-          key(start(out, Tag.ASK, lane).writeInt(id), key)
-              .writeInt(text.length())
-              .writeBytes(text.byteArray(), text.byteArrayOffset(), text.length());
-      case Frame.Peek(int lane, int id, CallKey key) ->
-          key(start(out, Tag.PEEK, lane).writeInt(id), key);
+      case Frame.Asks asks -> PageFrames.write(start(out, Tag.ASKS, asks.lane()), asks);
       case Frame.Offer(int lane, int id, CallKey key, Result result) ->
           result(
               key(start(out, Tag.OFFER, lane).writeInt(id), key)
                   .writeBoolean(result instanceof Result.Value),
               result);
-      case Frame.Answered answered -> answered(out, answered);
+      case Frame.Answers answers -> PageFrames.write(start(out, Tag.ANSWERS, 0), answers);
       case Frame.Open(
               int lane,
               long epoch,
@@ -100,17 +92,7 @@ public final class Frames {
     }
   }
 
-  private static void answered(ByteBuf out, Frame.Answered answered) {
-    start(
-            out,
-            answered.result() instanceof Result.Value ? Tag.VALUE : Tag.ROW_FAILURE,
-            answered.lane())
-        .writeInt(answered.id())
-        .writeByte(answered.source().ordinal());
-    result(out, answered.result());
-  }
-
-  private static void result(ByteBuf out, Result result) {
+  static void result(ByteBuf out, Result result) {
     switch (result) {
       case Result.Value(byte[] value) -> bytes(out, value);
       case Result.Failure(Answer.Reason reason, String message) ->
@@ -129,11 +111,8 @@ public final class Frames {
 
   private static Frame read(Tag tag, int lane, ByteBuf in) {
     return switch (tag) {
-      case ASK -> new Frame.Ask(lane, in.readInt(), key(in), Slices.wrappedBuffer(bytes(in)));
-      case PEEK -> new Frame.Peek(lane, in.readInt(), key(in));
-      case VALUE, ROW_FAILURE ->
-          new Frame.Answered(
-              lane, in.readInt(), SOURCES[in.readByte()], result(in, tag == Tag.VALUE));
+      case ASKS -> PageFrames.readAsks(lane, in);
+      case ANSWERS -> PageFrames.readAnswers(in);
       case OFFER -> new Frame.Offer(lane, in.readInt(), key(in), result(in, in.readBoolean()));
       case OPEN ->
           new Frame.Open(
@@ -157,7 +136,7 @@ public final class Frames {
     };
   }
 
-  private static Result result(ByteBuf in, boolean isValue) {
+  static Result result(ByteBuf in, boolean isValue) {
     return isValue
         ? new Result.Value(bytes(in))
         : new Result.Failure(Answer.Reason.valueOf(text(in)), text(in));

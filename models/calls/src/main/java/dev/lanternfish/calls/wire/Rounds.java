@@ -18,7 +18,10 @@ public final class Rounds {
   /** With so many frames, a message costs less than they do. */
   private static final int FRAMES_PER_MESSAGE = 16;
 
-  /** Of the {@link Flusher}'s pauses. */
+  /** An owner buys no more while a few times this waits for askers. */
+ private static final int MOST_BYTES = 1 << 20;
+
+/** Of the {@link Flusher}'s pauses. */
   private static final int MOST_PAUSES = 3;
 
   /** A link that holds frames back. */
@@ -35,7 +38,7 @@ public final class Rounds {
   private int queued;
   private int held;
   private int heldForQueue;
-  private int pauses;
+  private long bytes; private int pauses;
   private boolean due;
 
   public Rounds(Flusher flusher, boolean job) {
@@ -70,7 +73,10 @@ public final class Rounds {
     review();
   }
 
-  private void review() {
+  /** Notes the size of an answer that has just been held. */
+ public void weigh(long answerBytes) { bytes += answerBytes; review(); }
+
+ private void review() {
     if (held > 0 && !due && isUrgent()) {
       due = true;
       flusher.soon(round);
@@ -78,8 +84,7 @@ public final class Rounds {
   }
 
   private boolean isUrgent() {
-    return held >= open
-        || (fillsMessages() && (queueIsShort() || (long) held * Flusher.URGENT_SHARE >= open));
+    return held >= open || bytes >= MOST_BYTES || (fillsMessages() && (queueIsShort() || (long) held * Flusher.URGENT_SHARE >= open));
   }
 
   private boolean queueIsShort() {
@@ -102,7 +107,7 @@ public final class Rounds {
     List<Member> links = List.copyOf(holding);
     holding.clear();
     held = 0;
-    heldForQueue = 0;
+    heldForQueue = 0; bytes = 0;
     pauses = 0;
     due = false;
     links.forEach(Member::flushRound);

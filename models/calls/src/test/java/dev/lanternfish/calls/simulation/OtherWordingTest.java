@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.simulation;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
@@ -37,7 +38,7 @@ class OtherWordingTest extends Simulated {
                 .link(world.workers.getFirst().member.peer(), Frames.TOPIC));
     otherRelease.add(new Frame.Open(1, job.epoch.id(), job.context, site, false));
     otherRelease.add(new Frame.Options(1, theirs));
-    otherRelease.add(new Frame.Ask(1, 1, new CallKey(1, 2, 3, 4), Slices.utf8Slice("row")));
+    otherRelease.add(new Frame.Asks(1, 1, new CallKey[] {new CallKey(1, 2, 3, 4)}, new byte[][] {"row".getBytes(UTF_8)}));
     otherRelease.flush();
     world.time.run(2);
     world.query(List.of("row")).finish().assertRight();

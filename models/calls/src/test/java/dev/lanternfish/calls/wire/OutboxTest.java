@@ -79,8 +79,8 @@ class OutboxTest {
     var link = new TightLink();
     var outbox = new Outbox(link);
     CallKey key = new CallKey(1, 2, 3, 4);
-    outbox.add(new Frame.Ask(1, 1, key, Slices.allocate(10_000)));
-    outbox.add(new Frame.Ask(1, 2, key, Slices.utf8Slice("the next row")));
+    outbox.add(new Frame.Asks(1, 1, new CallKey[] {key}, new byte[1][10_000]));
+    outbox.add(new Frame.Asks(1, 2, new CallKey[] {key}, new byte[1][12]));
     outbox.flush();
     assertThat(link.sent).isEmpty();
     assertThat(link.closed).isDone();
