@@ -15,6 +15,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.LongConsumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -48,18 +49,26 @@ final class AnswerIndex implements AutoCloseable {
         : null;
   }
 
-  synchronized void prefetch(long namespace, long[] fingerprints) {
+  /** The places of those of a page that are wanted, by their positions. */
+  synchronized @Nullable Place[] get(long namespace, long[] fingerprints, IntPredicate wanted) {
+    @Nullable Place[] places = new Place[fingerprints.length];
     if (tables.get(namespace) instanceof PlaceTable table) {
-      table.prefetch(fingerprints);
+      table.prefetch(fingerprints, wanted);
+      for (int i = 0; i < places.length; i++) {
+        places[i] = wanted.test(i) ? table.get(fingerprints[i]) : null;
+      }
     }
+    return places;
   }
 
   /** Returns the positions of the entries that it left out, since it knows newer ones. */
-  synchronized BitSet put(long namespace, List<Entry> entries, List<Place> places) {
+  synchronized BitSet put(long namespace, long[] fingerprints, List<Place> places) {
     BitSet outdated = new BitSet();
-    if (change(namespace, old -> old.withRoomFor(entries.size())) instanceof PlaceTable table) {
-      for (int i = 0; i < entries.size(); i++) {
-        long bits = Fingerprint.bitsOf(entries.get(i).key());
+    if (change(namespace, old -> old.withRoomFor(fingerprints.length))
+        instanceof PlaceTable table) {
+      table.prefetch(fingerprints, _ -> true);
+      for (int i = 0; i < fingerprints.length; i++) {
+        long bits = fingerprints[i];
         if (table.get(bits) instanceof Place known
             && known.storedAtMillis() > places.get(i).storedAtMillis()) {
           outdated.set(i);

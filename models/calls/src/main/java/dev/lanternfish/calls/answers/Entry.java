@@ -111,7 +111,11 @@ record Entry(byte[] bytes) {
   }
 
   CallKey key() {
-    return CallKey.read(ByteBuffer.wrap(bytes, KEY, CallKey.BYTES));
+    return new CallKey(
+        longAt(KEY),
+        longAt(KEY + Long.BYTES),
+        longAt(KEY + 2 * Long.BYTES),
+        longAt(KEY + 3 * Long.BYTES));
   }
 
   long position() {

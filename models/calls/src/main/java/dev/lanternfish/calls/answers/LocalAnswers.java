@@ -4,15 +4,16 @@ import com.google.common.collect.Lists;
 import dev.lanternfish.calls.wire.CallKey;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -61,15 +62,17 @@ final class LocalAnswers implements AutoCloseable {
   }
 
   synchronized List<Found> get(long namespace, List<CallKey> keys) {
-    List<Found> found = new ArrayList<>(keys.size());
-    byte[][] recentKeys = prefetch(namespace, keys);
-    for (int i = 0; i < recentKeys.length; i++) {
-      CallKey key = keys.get(i);
-      byte[] record = closed ? null : recent.get(recentKeys[i]);
-      Entry entry = record == null ? null : new Entry(record);
-      Place place = entry == null ? index.get(namespace, key) : null;
+    long[] fingerprints = new long[keys.size()];
+    Arrays.setAll(fingerprints, i -> Fingerprint.bitsOf(keys.get(i)));
+    byte[] @Nullable [] records =
+        closed ? new byte[fingerprints.length][] : recent.get(namespace, fingerprints);
+    @Nullable Place[] places = index.get(namespace, fingerprints, i -> records[i] == null);
+    List<Found> found = new ArrayList<>(fingerprints.length);
+    for (int i = 0; i < fingerprints.length; i++) {
+      Place place = places[i];
+      Entry entry = records[i] instanceof byte[] record ? new Entry(record) : null;
       entry = place == null ? entry : values.read(place);
-      if (entry != null && entry.key().equals(key)) {
+      if (entry != null && entry.key().equals(keys.get(i))) {
         found.add(new Found.Here(entry.stored()));
       } else if (place != null) {
         found.add(new Found.InStore(place.series()));
@@ -108,7 +111,7 @@ final class LocalAnswers implements AutoCloseable {
   void add(long namespace, Segment.Name segment, List<Fingerprint> fingerprints) {
     for (List<Fingerprint> some : Lists.partition(fingerprints, RESTORED_AT_ONCE)) {
       synchronized (this) {
-        index.add(namespace, segment, some, bits -> recent.remove(recentKey(namespace, bits)));
+        index.add(namespace, segment, some, bits -> recent.remove(namespace, bits));
       }
     }
   }
@@ -123,7 +126,7 @@ final class LocalAnswers implements AutoCloseable {
   /** Takes series whose answers are now in runs. */
   synchronized void forgetSeries(long namespace, Set<Long> series) {
     index.forgetSeries(namespace, series);
-    forgetRecent();
+    recent.forget();
     evictUnindexed();
   }
 
@@ -193,7 +196,7 @@ final class LocalAnswers implements AutoCloseable {
   private void record(long namespace, ValueFiles.Start start, List<Entry> entries) {
     List<Place> places = new ArrayList<>(entries.size());
     int offset = start.offset();
-    byte[][] recentKeys = prefetch(namespace, Lists.transform(entries, Entry::key));
+
     for (Entry entry : entries) {
       int length = entry.bytes().length;
 
@@ -207,11 +210,17 @@ final class LocalAnswers implements AutoCloseable {
               entry.expiresAtMillis()));
       offset += length;
     }
-    BitSet outdated = index.put(namespace, entries, places);
-    for (int i = 0; i < recentKeys.length && !closed; i++) {
-      if (!outdated.get(i)) {
-        recent.put(recentKeys[i], entries.get(i).bytes());
-      }
+    long[] fingerprints = new long[entries.size()];
+    Arrays.setAll(fingerprints, i -> Fingerprint.bitsOf(entries.get(i).key()));
+    BitSet outdated = index.put(namespace, fingerprints, places);
+    if (closed) {
+      return;
+    }
+    recent.prefetch(namespace, fingerprints);
+    for (int i = outdated.nextClearBit(0);
+        i < fingerprints.length;
+        i = outdated.nextClearBit(i + 1)) {
+      recent.put(namespace, fingerprints[i], entries.get(i).bytes());
     }
   }
 
@@ -263,25 +272,6 @@ final class LocalAnswers implements AutoCloseable {
     forgetRecent();
     values.erase(namespace);
     index.erase(namespace);
-  }
-
-  /** Brings the keys' slots into the processor's cache, and returns their keys in memory. */
-  private byte[][] prefetch(long namespace, List<CallKey> keys) {
-    long[] fingerprints = new long[keys.size()];
-    byte[][] recentKeys = new byte[keys.size()][];
-    for (int i = 0; i < fingerprints.length; i++) {
-      fingerprints[i] = Fingerprint.bitsOf(keys.get(i));
-      recentKeys[i] = recentKey(namespace, fingerprints[i]);
-    }
-    index.prefetch(namespace, fingerprints);
-    if (!closed) {
-      recent.prefetch(recentKeys);
-    }
-    return recentKeys;
-  }
-
-  private static byte[] recentKey(long namespace, long fingerprint) {
-    return ByteBuffer.allocate(2 * Long.BYTES).putLong(namespace).putLong(fingerprint).array();
   }
 
   @Override

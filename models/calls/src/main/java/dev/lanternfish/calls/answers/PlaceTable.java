@@ -6,6 +6,7 @@ import dev.lanternfish.core.ScratchFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
+import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -55,10 +56,12 @@ final class PlaceTable implements AutoCloseable {
   }
 
   /** Reads each one's first slot. Nothing waits for the results, so the cache misses overlap. */
-  void prefetch(long[] fingerprints) {
+  void prefetch(long[] fingerprints, IntPredicate wanted) {
     long read = 0;
-    for (long fingerprint : fingerprints) {
-      read ^= word(firstSlot(fingerprint), LOCATION);
+    for (int i = 0; i < fingerprints.length; i++) {
+      if (wanted.test(i)) {
+        read ^= word(firstSlot(fingerprints[i]), LOCATION);
+      }
     }
     prefetched = read;
   }

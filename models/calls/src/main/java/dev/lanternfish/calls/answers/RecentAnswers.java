@@ -2,23 +2,27 @@ package dev.lanternfish.calls.answers;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
+import static java.lang.foreign.ValueLayout.JAVA_LONG_UNALIGNED;
 import static java.lang.foreign.ValueLayout.JAVA_SHORT_UNALIGNED;
 
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The latest writes, in native memory that the collector never scans. Records go round a ring, and
- * a hash table points into it. A read misses the CPU's caches twice, and makes no system call. Any
- * record may be forgotten, but a replaced one is never returned.
+ * a hash table points into it. A read misses the CPU's caches twice, which overlaps with the rest
+ * of its page, and makes no system call. Any record may be forgotten, but a replaced one is never
+ * returned.
  */
 final class RecentAnswers implements AutoCloseable {
   /** One embedding would push out a hundred labels. */
   static final int MAX_RECORD_BYTES = 1024;
 
-  private static final int HEADER_BYTES = 2 * Short.BYTES;
+  /** A record starts with its namespace, its fingerprint and its length. */
+  private static final int LENGTH = 2 * Long.BYTES;
+
+  private static final int HEADER_BYTES = LENGTH + Short.BYTES;
   private static final int BYTES_PER_SLOT = 56;
   private static final int SLOTS_PER_BUCKET = 8;
   private static final int BUCKET_BYTES = SLOTS_PER_BUCKET * Long.BYTES;
@@ -44,23 +48,19 @@ final class RecentAnswers implements AutoCloseable {
     end = 2 * ring.byteSize();
   }
 
-  /** Reads each key's bucket. Nothing waits for the results, so the cache misses overlap. */
-  synchronized void prefetch(byte[][] keys) {
-    long[] firstSlots = new long[keys.length];
-    for (int i = 0; i < keys.length; i++) {
-      firstSlots[i] = firstSlot(Arrays.hashCode(keys[i]));
-    }
+  /** Reads each one's bucket. Nothing waits for the results, so the cache misses overlap. */
+  synchronized void prefetch(long namespace, long[] fingerprints) {
     long read = 0;
-    for (long slot : firstSlots) {
-      read ^= slots.getAtIndex(JAVA_LONG, slot);
+    for (long fingerprint : fingerprints) {
+      read ^= slots.getAtIndex(JAVA_LONG, firstSlot(hash(namespace, fingerprint)));
     }
     prefetched = read;
   }
 
-  synchronized void put(byte[] key, byte[] value) {
-    int hash = Arrays.hashCode(key);
+  synchronized void put(long namespace, long fingerprint, byte[] value) {
+    int hash = hash(namespace, fingerprint);
     long slot = slotFor(hash);
-    int length = HEADER_BYTES + key.length + value.length;
+    int length = HEADER_BYTES + value.length;
     if (length > MAX_RECORD_BYTES) {
       slots.setAtIndex(JAVA_LONG, slot, 0);
       return;
@@ -72,36 +72,57 @@ final class RecentAnswers implements AutoCloseable {
     }
     slots.setAtIndex(JAVA_LONG, slot, end << TAG_BITS | (hash & TAG_MASK));
     end += length;
-    ring.set(JAVA_SHORT_UNALIGNED, at, (short) key.length);
-    ring.set(JAVA_SHORT_UNALIGNED, at + Short.BYTES, (short) value.length);
-    MemorySegment.copy(key, 0, ring, JAVA_BYTE, at + HEADER_BYTES, key.length);
-    MemorySegment.copy(value, 0, ring, JAVA_BYTE, at + HEADER_BYTES + key.length, value.length);
+    ring.set(JAVA_LONG_UNALIGNED, at, namespace);
+    ring.set(JAVA_LONG_UNALIGNED, at + Long.BYTES, fingerprint);
+    ring.set(JAVA_SHORT_UNALIGNED, at + LENGTH, (short) value.length);
+    MemorySegment.copy(value, 0, ring, JAVA_BYTE, at + HEADER_BYTES, value.length);
   }
 
-  synchronized byte @Nullable [] get(byte[] key) {
-    int hash = Arrays.hashCode(key);
-    long slot = slots.getAtIndex(JAVA_LONG, slotFor(hash));
-    if (!leadsTo(slot, hash)) {
-      return null;
+  /** Each one's value, or null. It takes each step for the whole page before the next. */
+  synchronized byte[] @Nullable [] get(long namespace, long[] fingerprints) {
+    prefetch(namespace, fingerprints);
+    long[] places = new long[fingerprints.length];
+    for (int i = 0; i < places.length; i++) {
+      int hash = hash(namespace, fingerprints[i]);
+      long slot = slots.getAtIndex(JAVA_LONG, slotFor(hash));
+      places[i] = leadsTo(slot, hash) ? (slot >>> TAG_BITS) % ring.byteSize() : -1;
     }
-    long at = (slot >>> TAG_BITS) % ring.byteSize();
-    byte[] kept = read(at + HEADER_BYTES, ring.get(JAVA_SHORT_UNALIGNED, at));
-    return Arrays.equals(key, kept)
-        ? read(at + HEADER_BYTES + key.length, ring.get(JAVA_SHORT_UNALIGNED, at + Short.BYTES))
-        : null;
+    int[] lengths = new int[places.length];
+    for (int i = 0; i < places.length; i++) {
+      lengths[i] = places[i] < 0 ? 0 : ring.get(JAVA_SHORT_UNALIGNED, places[i] + LENGTH);
+    }
+    byte[] @Nullable [] values = new byte[places.length][];
+    for (int i = 0; i < places.length; i++) {
+      if (places[i] >= 0
+          && ring.get(JAVA_LONG_UNALIGNED, places[i]) == namespace
+          && ring.get(JAVA_LONG_UNALIGNED, places[i] + Long.BYTES) == fingerprints[i]) {
+        values[i] = new byte[lengths[i]];
+        MemorySegment.copy(ring, JAVA_BYTE, places[i] + HEADER_BYTES, values[i], 0, lengths[i]);
+      }
+    }
+    return values;
   }
 
-  synchronized void remove(byte[] key) {
-    int hash = Arrays.hashCode(key);
+  synchronized void remove(long namespace, long fingerprint) {
+    int hash = hash(namespace, fingerprint);
     long slot = slotFor(hash);
     if (leadsTo(slots.getAtIndex(JAVA_LONG, slot), hash)) {
       slots.setAtIndex(JAVA_LONG, slot, 0);
     }
   }
 
+  /** Leaves every record a lap behind, which takes no time. Their bytes stay in memory. */
+  synchronized void forget() {
+    end += ring.byteSize();
+  }
+
   synchronized void clear() {
     slots.fill((byte) 0);
     ring.fill((byte) 0);
+  }
+
+  static int hash(long namespace, long fingerprint) {
+    return (int) ((namespace ^ fingerprint) * 0x9E3779B97F4A7C15L >>> Integer.SIZE);
   }
 
   /** The one slot of the hash's bucket that has its tag, or else the oldest. */
@@ -125,12 +146,6 @@ final class RecentAnswers implements AutoCloseable {
 
   private boolean leadsTo(long slot, int hash) {
     return (slot & TAG_MASK) == (hash & TAG_MASK) && (slot >>> TAG_BITS) >= end - ring.byteSize();
-  }
-
-  private byte[] read(long at, int length) {
-    byte[] bytes = new byte[length];
-    MemorySegment.copy(ring, JAVA_BYTE, at, bytes, 0, length);
-    return bytes;
   }
 
   @Override

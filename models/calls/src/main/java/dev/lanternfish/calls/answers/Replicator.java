@@ -28,13 +28,14 @@ final class Replicator {
   private static final long LATE_NANOS = MILLISECONDS.toNanos(200);
 
   /** The other workers among some members, the best holder first. */
- private record Ranking(List<Member> members, List<Member> holders) {}
+  private record Ranking(List<Member> members, List<Member> holders) {}
 
- private final Rpc rpc;
+  private final Rpc rpc;
   private final Membership membership;
   private final Loop loop;
   private final Map<Peer, Long> silentSince = new ConcurrentHashMap<>();
-  private final Map<Peer, Long> lateSince = new ConcurrentHashMap<>(); private volatile Ranking ranking = new Ranking(List.of(), List.of());
+  private final Map<Peer, Long> lateSince = new ConcurrentHashMap<>();
+  private volatile Ranking ranking = new Ranking(List.of(), List.of());
 
   Replicator(Rpc rpc, Membership membership, Loop loop) {
     this.loop = loop;
@@ -107,6 +108,7 @@ final class Replicator {
   }
 
   private int drawbacks(Member holder) {
-    return (holder.isActiveWorker() ? 0 : 2) + (holder.peer().host().equals(rpc.self().host()) ? 1 : 0);
+    return (holder.isActiveWorker() ? 0 : 2)
+        + (holder.peer().host().equals(rpc.self().host()) ? 1 : 0);
   }
 }

@@ -1,8 +1,5 @@
 package dev.lanternfish.calls.flight;
 
-import io.airlift.slice.Slices;
-import dev.lanternfish.calls.wire.Numbered;
-import dev.lanternfish.calls.wire.Rounds;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -16,6 +13,8 @@ import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.calls.wire.Numbered;
+import dev.lanternfish.calls.wire.Rounds;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
@@ -24,11 +23,9 @@ import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
@@ -100,9 +97,8 @@ final class InboundLane implements AskPage.Lane {
   private @Nullable OwnedSite site;
   private @Nullable OutcomeTable outcomes;
 
- /** Those of its latest site. */
- private @Nullable Rounds rounds;
-
+  /** Those of its latest site. */
+  private @Nullable Rounds rounds;
 
   private int departed;
   private int departedAsTold;
@@ -146,14 +142,20 @@ final class InboundLane implements AskPage.Lane {
     return site;
   }
 
-  void attach(OwnedSite site) { this.site = site; rounds = site.rounds();
+  void attach(OwnedSite site) {
+    this.site = site;
+    rounds = site.rounds();
   }
 
   /** Stops if the statement fails meanwhile, which ends all its asks. */
   void ask(Frame.Asks page) {
     for (int i = 0; i < page.keys().length && site instanceof OwnedSite own; i++) {
       byte[] text = page.texts()[i];
-      ask(own, page.firstId() + i, page.keys()[i], text == null ? null : Slices.wrappedBuffer(text));
+      ask(
+          own,
+          page.firstId() + i,
+          page.keys()[i],
+          text == null ? null : Slices.wrappedBuffer(text));
     }
   }
 
@@ -181,7 +183,8 @@ final class InboundLane implements AskPage.Lane {
       flusher.soon(pages.getLast());
     }
     pages.getLast().add(askId, key, text, ASK_BYTES + textBytes);
-    asksInPages++; rounds().count(1, 1);
+    asksInPages++;
+    rounds().count(1, 1);
   }
 
   /** Has the ask join the flight of its key, if there is room. */
@@ -255,13 +258,25 @@ final class InboundLane implements AskPage.Lane {
   /** The result must be the one in the table of outcomes. */
   @Override
   public void answer(int askId, Result result, Frame.Source source, Room.Share share) {
-    link.answer(id, askId, source, result, share); if (holdsForRound(false)) { rounds().weigh(HeldAnswers.bytesOf(result)); } else { int open = asks.size() + asksInPages; heldFrames++; flushLink(open > 0 && awaitsAll() ? 0 : heldFrames, open); } }
+    link.answer(id, askId, source, result, share);
+    if (holdsForRound(false)) {
+      rounds().weigh(HeldAnswers.bytesOf(result));
+    } else {
+      int open = asks.size() + asksInPages;
+      heldFrames++;
+      flushLink(open > 0 && awaitsAll() ? 0 : heldFrames, open);
+    }
+  }
 
-  private Rounds rounds() { return requireNonNull(rounds); }
+  private Rounds rounds() {
+    return requireNonNull(rounds);
+  }
 
   /** Says whether the statement's next round takes the frame that this lane now has to send. */
   private boolean holdsForRound(boolean fillsQueue) {
-    if (hurried || !rounds().apply()) { return false; }
+    if (hurried || !rounds().apply()) {
+      return false;
+    }
     noteChange();
     rounds().hold(link, fillsQueue);
     return true;
@@ -282,7 +297,8 @@ final class InboundLane implements AskPage.Lane {
   @Override
   public void ended(AskPage page, int count) {
     pages.remove(page);
-    asksInPages -= count; rounds().count(-count, -count);
+    asksInPages -= count;
+    rounds().count(-count, -count);
   }
 
   /** Gives each ask its own record, for whatever singles one out. */
@@ -366,9 +382,17 @@ final class InboundLane implements AskPage.Lane {
     }
   }
 
-  private void noteChange() { if (!changed) { changed = true; link.changed(this); } }
+  private void noteChange() {
+    if (!changed) {
+      changed = true;
+      link.changed(this);
+    }
+  }
 
-private void flushLink(int held, int open) { noteChange(); link.flush(held, open); }
+  private void flushLink(int held, int open) {
+    noteChange();
+    link.flush(held, open);
+  }
 
   private void send(Frame.ToAsker frame) {
     link.send(frame);
@@ -394,7 +418,8 @@ private void flushLink(int held, int open) { noteChange(); link.flush(held, open
       this.id = id;
       this.share = share;
       share.hold(nextAskBytes());
-      ownQuestion.asks++; rounds().count(1, 1);
+      ownQuestion.asks++;
+      rounds().count(1, 1);
     }
 
     Flight.Interest interest() {
@@ -409,7 +434,11 @@ private void flushLink(int held, int open) { noteChange(); link.flush(held, open
       if (!hasDeparted) {
         hasDeparted = true;
         departed++;
-        heldDepartures++; rounds().count(0, -1); if (isSmall()) { flushLink(0, 1); } else if (!holdsForRound(true)) {
+        heldDepartures++;
+        rounds().count(0, -1);
+        if (isSmall()) {
+          flushLink(0, 1);
+        } else if (!holdsForRound(true)) {
           flushLink(heldDepartures, Flusher.URGENT_SHARE * (asks.size() - departed));
         }
       }
@@ -474,7 +503,8 @@ private void flushLink(int held, int open) { noteChange(); link.flush(held, open
     private void end() {
       checkState(asks.remove(id) == this, "an ask ended twice");
       share.hold(-ASK_BYTES - (--ownQuestion.asks == 0 ? ownQuestion.bytes : 0));
-      departed -= hasDeparted ? 1 : 0; rounds().count(-1, hasDeparted ? 0 : -1);
+      departed -= hasDeparted ? 1 : 0;
+      rounds().count(-1, hasDeparted ? 0 : -1);
       if (entering) {
         share.holdAnswer(-heldBytes);
       }

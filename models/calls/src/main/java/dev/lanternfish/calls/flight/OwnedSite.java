@@ -1,8 +1,8 @@
 package dev.lanternfish.calls.flight;
 
-import dev.lanternfish.calls.wire.Rounds;
 import dev.lanternfish.calls.request.SiteQueue;
 import dev.lanternfish.calls.spending.SiteTally;
+import dev.lanternfish.calls.wire.Rounds;
 import dev.lanternfish.core.SqlException;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param survey null unless its calls are being set aside for batches
  * @param share the statement's memory, and so the same for all its sites
-  * @param rounds the statement's too
+ * @param rounds the statement's too
  * @param fed hears when a call joins the queue
  * @param fail ends the statement
  */
@@ -24,7 +24,8 @@ record OwnedSite(
     SearchPages searches,
     Precedent precedent,
     @Nullable SiteSurvey survey,
-    Room.Share share, Rounds rounds,
+    Room.Share share,
+    Rounds rounds,
     boolean takesOthersAnswers,
     LongConsumer fed,
     Consumer<SqlException> fail) {}

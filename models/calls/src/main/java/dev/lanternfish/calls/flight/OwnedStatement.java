@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.flight;
 
-import dev.lanternfish.calls.wire.Rounds;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.lanternfish.calls.answers.AnswerStore;
@@ -17,6 +16,7 @@ import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Holdup;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.calls.wire.Rounds;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.SqlException;
@@ -63,7 +63,8 @@ final class OwnedStatement implements Account.Spender {
   private final Services services;
   private final Account account;
   private final Room.Share share;
-  private final Rounds rounds; private final Runnable onEnd;
+  private final Rounds rounds;
+  private final Runnable onEnd;
   private final Map<CallSite, OwnedSite> sites = new LinkedHashMap<>();
   private final Map<Model, StatementAnswers> answers = new LinkedHashMap<>();
   private final Map<Model, Fusion> fusions = new HashMap<>();
@@ -75,7 +76,8 @@ final class OwnedStatement implements Account.Spender {
     this.services = services;
     this.account = account;
     this.share = share;
-    this.onEnd = onEnd; rounds = new Rounds(services.flusher(), account.statement().workload().job());
+    this.onEnd = onEnd;
+    rounds = new Rounds(services.flusher(), account.statement().workload().job());
     fedAt = services.loop().nanos();
     share.onDrained(() -> answers.values().forEach(each -> services.flusher().soon(each.searches)));
   }
@@ -127,7 +129,9 @@ final class OwnedStatement implements Account.Spender {
         account.statement().models().deferral().survey() instanceof Deferral.Survey survey
                 && survey.routes().containsKey(site.id())
             ? new SiteSurvey(services.shortfalls(), survey, site, queue)
-            : null, share, rounds,
+            : null,
+        share,
+        rounds,
         account.statement().models().cache() != ModelSettings.Cache.OFF,
         now -> fedAt = now,
         this::fail);

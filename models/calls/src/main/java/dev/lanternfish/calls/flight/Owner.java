@@ -26,7 +26,6 @@ import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Link;
-import io.airlift.slice.Slice;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;

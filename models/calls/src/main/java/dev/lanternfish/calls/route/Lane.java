@@ -1,22 +1,18 @@
 package dev.lanternfish.calls.route;
 
 import dev.lanternfish.calls.wire.CallKey;
-import dev.lanternfish.calls.wire.Numbered;
-import dev.lanternfish.calls.wire.Rounds;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.calls.wire.Numbered;
+import dev.lanternfish.calls.wire.Rounds;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Peer;
-import io.airlift.slice.Slices;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Deque;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,9 +33,9 @@ final class Lane implements PendingCall.Place {
     boolean belongs(PendingCall call, Lane lane);
 
     /** Those of its statement at this node. */
- Rounds rounds();
+    Rounds rounds();
 
- void route(PendingCall call);
+    void route(PendingCall call);
 
     /** Its owner needs the text, or has given up the call. */
     void returned(PendingCall call);
@@ -71,8 +67,8 @@ final class Lane implements PendingCall.Place {
     /** Has {@link #write} called, the sooner the larger a part {@code held} is of {@code open}. */
     void schedule(Lane lane, int held, int open);
 
- /** Has {@link #write} called at the next flush. */
- void ready(Lane lane);
+    /** Has {@link #write} called at the next flush. */
+    void ready(Lane lane);
 
     void send(Frame.ToOwner frame);
 
@@ -91,14 +87,16 @@ final class Lane implements PendingCall.Place {
   /** Whether its worker stands in for late owners. */
   final boolean substitute;
 
-  private final Rounds rounds; private final Deque<PendingCall> unsent = new ArrayDeque<>();
+  private final Rounds rounds;
+  private final Deque<PendingCall> unsent = new ArrayDeque<>();
   private final Numbered<PendingCall> sent = new Numbered<>();
   private double window = Double.POSITIVE_INFINITY;
   private @Nullable KeyMaker keys;
   private int lastId;
   private int departed;
 
-  Lane(int id, CallSite site, Client client, Wire wire, boolean substitute) { rounds = client.rounds();
+  Lane(int id, CallSite site, Client client, Wire wire, boolean substitute) {
+    rounds = client.rounds();
     this.substitute = substitute;
     this.id = id;
     this.site = site;
@@ -108,9 +106,17 @@ final class Lane implements PendingCall.Place {
 
   void add(PendingCall call) {
     unsent.add(call);
-   if (goesInRounds() && !call.urgent) { wire.ready(this); rounds.hold(wire, true); } else { wake(); } }
+    if (goesInRounds() && !call.urgent) {
+      wire.ready(this);
+      rounds.hold(wire, true);
+    } else {
+      wake();
+    }
+  }
 
-  private boolean goesInRounds() { return window == Double.POSITIVE_INFINITY && !substitute && rounds.apply(); }
+  private boolean goesInRounds() {
+    return window == Double.POSITIVE_INFINITY && !substitute && rounds.apply();
+  }
 
   /** Its calls that have no request behind them yet, here or at the owner. */
   int queued() {
@@ -119,7 +125,8 @@ final class Lane implements PendingCall.Place {
 
   /** Calls may wait for company while the owner has many open, and more than these to send. */
   private void wake() {
-    if (maySend()) { wire.schedule(
+    if (maySend()) {
+      wire.schedule(
           this,
           unsent.size(),
           Math.min(sent.size(), Flusher.URGENT_SHARE * (sent.size() - departed)));
@@ -133,8 +140,13 @@ final class Lane implements PendingCall.Place {
     long bytes = 0;
     while (bytes < BYTES_PER_TURN && maySend()) {
       PendingCall call = unsent.element();
- if (!page.isEmpty() && (call.keys != keys || call.offer != null)) { writePage(page, peeks); continue; }
- if (unsent.remove().ended) { continue; }
+      if (!page.isEmpty() && (call.keys != keys || call.offer != null)) {
+        writePage(page, peeks);
+        continue;
+      }
+      if (unsent.remove().ended) {
+        continue;
+      }
       bytes += FRAME_BYTES + writeOptions(call.keys);
       call.place = this;
       call.id = ++lastId;
@@ -198,7 +210,9 @@ final class Lane implements PendingCall.Place {
 
   @Override
   public void withdraw(PendingCall call) {
-    if (sent.get(call.id) == call) { sent.remove(call.id); rounds.count(-1, -1);
+    if (sent.get(call.id) == call) {
+      sent.remove(call.id);
+      rounds.count(-1, -1);
       wire.send(new Frame.Withdraw(id, call.id));
       wake();
     }
@@ -213,7 +227,6 @@ final class Lane implements PendingCall.Place {
 
   void receive(Frame.ToLane frame) {
     switch (frame) {
-      
       case Frame.Returned returned -> returned(returned);
       case Frame.Departed(int _, int count) -> departed(count);
       case Frame.Held(int _, int callId) -> held(callId);
@@ -222,15 +235,23 @@ final class Lane implements PendingCall.Place {
     }
   }
 
-  void answered(int callId, Frame.Source source, Result result) { if (sent.remove(callId) instanceof PendingCall call) {
-      rounds.count(-1, -1); window += WINDOW_GROWTH; if (!goesInRounds()) { wake(); }
+  void answered(int callId, Frame.Source source, Result result) {
+    if (sent.remove(callId) instanceof PendingCall call) {
+      rounds.count(-1, -1);
+      window += WINDOW_GROWTH;
+      if (!goesInRounds()) {
+        wake();
+      }
       client.answered(call, source, result);
     }
   }
 
   private void returned(Frame.Returned frame) {
     PendingCall call = sent.remove(frame.id());
-    if (call != null) { rounds.count(-1, -1); } if (call != null && frame.busy()) {
+    if (call != null) {
+      rounds.count(-1, -1);
+    }
+    if (call != null && frame.busy()) {
       window = sent.size();
       unsent.add(call);
     } else if (call != null) {
@@ -245,13 +266,17 @@ final class Lane implements PendingCall.Place {
   }
 
   private void departed(int count) {
-    client.departed(count - departed); rounds.count(0, departed - count);
+    client.departed(count - departed);
+    rounds.count(0, departed - count);
     departed = count;
   }
 
   /** Called now and then: offers the owner a little more, in case no answer comes to do so. */
   void widen() {
-    window += 1 + window * WINDOW_GROWTH; if (!goesInRounds()) { wake(); }
+    window += 1 + window * WINDOW_GROWTH;
+    if (!goesInRounds()) {
+      wake();
+    }
   }
 
   /** Whether the owner has calls whose shards are no longer its own. */
@@ -260,7 +285,9 @@ final class Lane implements PendingCall.Place {
   }
 
   /** The calls that its worker has. */
-  List<PendingCall> sent() { return sent.values(); }
+  List<PendingCall> sent() {
+    return sent.values();
+  }
 
   void rerouteUnsent() {
     List<PendingCall> held = List.copyOf(unsent);
@@ -284,7 +311,9 @@ final class Lane implements PendingCall.Place {
   /** Ends the lane, and returns its calls. */
   List<PendingCall> drain() {
     List<PendingCall> calls = sent.values();
-    calls.addAll(unsent); rounds.count(-sent.size(), -sent.size()); sent.clear();
+    calls.addAll(unsent);
+    rounds.count(-sent.size(), -sent.size());
+    sent.clear();
     unsent.clear();
     departed(0);
     return calls;

@@ -80,11 +80,17 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
   }
 
   @Override
-  public void ready(Lane lane) { ready.add(lane); }
+  public void ready(Lane lane) {
+    ready.add(lane);
+  }
 
- @Override public void flushRound() { flush(); }
+  @Override
+  public void flushRound() {
+    flush();
+  }
 
- @Override public void send(Frame.ToOwner frame) {
+  @Override
+  public void send(Frame.ToOwner frame) {
     outbox.add(frame);
     flusher.soon(this);
   }
@@ -118,7 +124,9 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
 
   void receive(Frame.ToAsker frame) {
     silentChecks = 0;
-    if (frame instanceof Frame.Answers answers) { receive(answers); } else if (frame instanceof Frame.Pong) {
+    if (frame instanceof Frame.Answers answers) {
+      receive(answers);
+    } else if (frame instanceof Frame.Pong) {
       pulse.ponged();
     } else if (frame instanceof Frame.ToLane toLane
         && lanes.get(toLane.lane()) instanceof Lane lane) {
@@ -129,8 +137,12 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
   private void receive(Frame.Answers answers) {
     Lane lane = null;
     for (int i = 0; i < answers.count(); i++) {
-      if (lane == null || lane.id != answers.lanes()[i]) { lane = lanes.get(answers.lanes()[i]); }
-      if (lane != null) { lane.answered(answers.ids()[i], answers.sources()[i], answers.results()[i]); }
+      if (lane == null || lane.id != answers.lanes()[i]) {
+        lane = lanes.get(answers.lanes()[i]);
+      }
+      if (lane != null) {
+        lane.answered(answers.ids()[i], answers.sources()[i], answers.results()[i]);
+      }
     }
   }
 

@@ -1,19 +1,19 @@
 package dev.lanternfish.calls.route;
 
-import dev.lanternfish.core.statement.StatementContext;
-import com.google.common.collect.MapMaker;
-import dev.lanternfish.calls.wire.Rounds;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.MapMaker;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Frames;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Parts;
+import dev.lanternfish.calls.wire.Rounds;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Pool;
+import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Link;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
@@ -48,11 +48,11 @@ final class OwnerLinks {
   private final Map<Peer, OwnerLink> links = new LinkedHashMap<>();
   private final Set<Runnable> retries = new LinkedHashSet<>();
   private final List<Runnable> lateListeners = new CopyOnWriteArrayList<>();
-  
+
   /** By statement. Each lasts while one of its tasks refers to it. */
   private final Map<String, Rounds> rounds = new MapMaker().weakValues().makeMap();
 
- private boolean strays;
+  private boolean strays;
 
   OwnerLinks(Rpc rpc, Membership membership, Loop loop, Flusher flusher, Parts parts) {
     this.parts = parts;
@@ -67,16 +67,21 @@ final class OwnerLinks {
   }
 
   /** Any thread. */
- Rounds roundsOf(StatementContext statement) { return rounds.computeIfAbsent(statement.id(), _ -> new Rounds(flusher, statement.workload().job())); }
+  Rounds roundsOf(StatementContext statement) {
+    return rounds.computeIfAbsent(
+        statement.id(), _ -> new Rounds(flusher, statement.workload().job()));
+  }
 
- @Nullable OwnerLink linkFor(Pool pool, int shard) {
+  @Nullable OwnerLink linkFor(Pool pool, int shard) {
     return linkFor(routes.assignment(pool), shard);
   }
 
   /** While this stays the same, so does each shard's link, if that has lanes. */
- int routesVersion() { return routes.version(); }
+  int routesVersion() {
+    return routes.version();
+  }
 
-/** Null if all of the pool's owners are late. */
+  /** Null if all of the pool's owners are late. */
   @Nullable OwnerLink substituteFor(Pool pool, int shard) {
     return linkFor(routes.substitutes(pool), shard);
   }

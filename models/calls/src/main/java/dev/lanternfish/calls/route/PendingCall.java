@@ -35,7 +35,8 @@ abstract class PendingCall {
   @Nullable Place place;
   int id;
   boolean ended;
-  boolean urgent; private boolean seeksEarlier;
+  boolean urgent;
+  private boolean seeksEarlier;
 
   /** Once an owner has given it back, it always takes its text along. */
   boolean returned;
@@ -48,7 +49,8 @@ abstract class PendingCall {
     this.text = text;
     current = both.current();
     key = both.earlier() == null ? current : both.earlier();
-    seeksEarlier = !key.equals(current); offer = both.earlier() == null ? null : NOT_FOUND;
+    seeksEarlier = !key.equals(current);
+    offer = both.earlier() == null ? null : NOT_FOUND;
   }
 
   OutcomeKey outcomeKey() {
@@ -62,7 +64,9 @@ abstract class PendingCall {
 
   /** Goes on to today's key, and offers there the answer that the earlier one had, if any. */
   void foundEarlier(Result result) {
-    key = current; seeksEarlier = false; offer = result instanceof Result.Value ? result : null;
+    key = current;
+    seeksEarlier = false;
+    offer = result instanceof Result.Value ? result : null;
     place = null;
   }
 

@@ -27,7 +27,8 @@ final class Routes {
 
   private final Map<Pool, Optional<ShardAssignment>> substitutes =
       new MapMaker().weakKeys().makeMap();
-  private int version; private volatile Set<Peer> late = Set.of();
+  private int version;
+  private volatile Set<Peer> late = Set.of();
 
   Routes(Membership membership, LongSupplier clock) {
     this.clock = clock;
@@ -98,9 +99,12 @@ final class Routes {
   }
 
   /** Changes whenever a shard may have got another owner. */
- int version() { return version; }
+  int version() {
+    return version;
+  }
 
- void forget() { version++;
+  void forget() {
+    version++;
     assignments.clear();
     substitutes.clear();
   }

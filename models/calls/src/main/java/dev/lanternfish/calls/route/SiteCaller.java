@@ -1,8 +1,5 @@
 package dev.lanternfish.calls.route;
 
-import dev.lanternfish.cluster.ShardAssignment;
-import java.util.Arrays;
-import dev.lanternfish.calls.wire.Rounds;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -20,6 +17,8 @@ import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
+import dev.lanternfish.calls.wire.Rounds;
+import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
@@ -30,6 +29,7 @@ import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.net.Peer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -83,7 +83,8 @@ final class SiteCaller implements Lane.Client {
   private final Services services;
   private final StatementContext statement;
   private final CallSite site;
-  private final Task task; private final Rounds rounds;
+  private final Task task;
+  private final Rounds rounds;
 
   /** Null if the owners keep the statement's outcomes. */
   private final @Nullable CentralTable table;
@@ -107,7 +108,9 @@ final class SiteCaller implements Lane.Client {
 
   // Only the loop touches the rest.
   private final Map<Lane.Wire, Lane> lanes = new LinkedHashMap<>();
-  private final @Nullable Lane[] laneByShard = new Lane[ShardAssignment.SHARDS]; private int routesVersion; private final Set<Peer> lapsedOwners = new HashSet<>();
+  private final @Nullable Lane[] laneByShard = new Lane[ShardAssignment.SHARDS];
+  private int routesVersion;
+  private final Set<Peer> lapsedOwners = new HashSet<>();
   private List<PendingCall> unrouted = new ArrayList<>();
   private @Nullable Account account;
   private long freeInARow;
@@ -121,7 +124,8 @@ final class SiteCaller implements Lane.Client {
     this.services = services;
     this.statement = statement;
     this.site = site;
-    this.task = task; rounds = services.owners().roundsOf(statement);
+    this.task = task;
+    rounds = services.owners().roundsOf(statement);
     table =
         Epoch.isCentral(task.epoch())
             ? services.tables().table(statement, task.epoch(), CacheNamespace.of(site.model()))
@@ -222,20 +226,32 @@ final class SiteCaller implements Lane.Client {
     deliver(call, first.result(), source);
   }
 
-  @Override public Rounds rounds() { return rounds; }
+  @Override
+  public Rounds rounds() {
+    return rounds;
+  }
 
- @Override public void route(PendingCall call) {
+  @Override
+  public void route(PendingCall call) {
     if (task.failure() instanceof SqlException failure) {
       call.fail(failure);
       return;
     }
-    if (knownLane(call.key.shard()) instanceof Lane lane) { lane.add(call); reviewQueuesSoon(); return; }
-    OwnerLink link = ownerOf(call); if (link == null) {
+    if (knownLane(call.key.shard()) instanceof Lane lane) {
+      lane.add(call);
+      reviewQueuesSoon();
+      return;
+    }
+    OwnerLink link = ownerOf(call);
+    if (link == null) {
       keepUnrouted(call);
     } else if (substitutes == null || !substitutes.tryTake(call, link)) {
       Lane lane = lanes.computeIfAbsent(link, _ -> openLane(link));
-  laneByShard[call.key.shard()] = lane;
-  lane.add(call); reviewQueuesSoon(); } }
+      laneByShard[call.key.shard()] = lane;
+      lane.add(call);
+      reviewQueuesSoon();
+    }
+  }
 
   /** Null unless the shard's calls go straight to a lane that an earlier one has found. */
   private @Nullable Lane knownLane(int shard) {

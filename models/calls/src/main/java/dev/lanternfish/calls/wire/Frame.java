@@ -1,12 +1,11 @@
 package dev.lanternfish.calls.wire;
 
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
-import io.airlift.slice.Slice;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A message holds any number of frames. A lane is one caller's traffic for one call site to one
@@ -33,10 +32,11 @@ public sealed interface Frame {
   record Options(int lane, Question question) implements ToOwner {}
 
   /**
-   * A page of asks, whose ids follow one another. One that has no text is returned unless its answer
-   * is stored or being fetched.
+   * A page of asks, whose ids follow one another. One that has no text is returned unless its
+   * answer is stored or being fetched.
    */
-  record Asks(int lane, int firstId, CallKey[] keys, byte[] @Nullable [] texts) implements ToOwner {}
+  record Asks(int lane, int firstId, CallKey[] keys, byte[] @Nullable [] texts)
+      implements ToOwner {}
 
   /**
    * An ask that is never bought. If no answer is stored, it ends with this result, and a value is
@@ -60,7 +60,8 @@ public sealed interface Frame {
   record Ping() implements ToOwner {}
 
   /** A page of answers, for any of the link's lanes. They fill the start of the arrays. */
- record Answers(int count, int[] lanes, int[] ids, Source[] sources, Result[] results) implements ToAsker {}
+  record Answers(int count, int[] lanes, int[] ids, Source[] sources, Result[] results)
+      implements ToAsker {}
 
   /** Gives an ask back. With {@code busy}, the lane should keep fewer open for a while. */
   record Returned(int lane, int id, boolean busy) implements ToLane {}

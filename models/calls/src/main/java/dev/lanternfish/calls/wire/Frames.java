@@ -33,7 +33,8 @@ public final class Frames {
     HEDGE,
     CLOSE,
     PING,
-    ANSWERS, RETURNED,
+    ANSWERS,
+    RETURNED,
     FAILED,
     DEPARTED,
     PONG,
@@ -43,7 +44,6 @@ public final class Frames {
   }
 
   private static final Tag[] TAGS = Tag.values();
-  
 
   /** By their JSON. Most statements have equal sites, and each holds its model and its gateways. */
   private static final Map<Slice, CallSite> SITES =

@@ -8,9 +8,9 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A lane's open calls by their ids, in pages of neighbouring ids. Calls come and go nearly in order,
- * so most find their page in the processor's cache, and none needs an entry of its own. A straggler
- * keeps only its page's array.
+ * A lane's open calls by their ids, in pages of neighbouring ids. Calls come and go nearly in
+ * order, so most find their page in the processor's cache, and none needs an entry of its own. A
+ * straggler keeps only its page's array.
  */
 public final class Numbered<T> {
   private static final int PAGE_BITS = 5;

@@ -71,7 +71,8 @@ final class PageFrames {
     Slice table = Slices.allocate(answers.count() * ANSWER_BYTES);
     int valueBytes = 0;
     for (int i = 0, at = 0; i < answers.count(); i++, at += ANSWER_BYTES) {
-      int length = answers.results()[i] instanceof Result.Value value ? value.bytes().length : ABSENT;
+      int length =
+          answers.results()[i] instanceof Result.Value value ? value.bytes().length : ABSENT;
       table.setInt(at, answers.lanes()[i]);
       table.setInt(at + Integer.BYTES, answers.ids()[i]);
       table.setInt(at + 2 * Integer.BYTES, length);

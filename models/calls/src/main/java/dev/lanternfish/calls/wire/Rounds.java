@@ -19,9 +19,9 @@ public final class Rounds {
   private static final int FRAMES_PER_MESSAGE = 16;
 
   /** An owner buys no more while a few times this waits for askers. */
- private static final int MOST_BYTES = 1 << 20;
+  private static final int MOST_BYTES = 1 << 20;
 
-/** Of the {@link Flusher}'s pauses. */
+  /** Of the {@link Flusher}'s pauses. */
   private static final int MOST_PAUSES = 3;
 
   /** A link that holds frames back. */
@@ -38,7 +38,8 @@ public final class Rounds {
   private int queued;
   private int held;
   private int heldForQueue;
-  private long bytes; private int pauses;
+  private long bytes;
+  private int pauses;
   private boolean due;
 
   public Rounds(Flusher flusher, boolean job) {
@@ -74,9 +75,12 @@ public final class Rounds {
   }
 
   /** Notes the size of an answer that has just been held. */
- public void weigh(long answerBytes) { bytes += answerBytes; review(); }
+  public void weigh(long answerBytes) {
+    bytes += answerBytes;
+    review();
+  }
 
- private void review() {
+  private void review() {
     if (held > 0 && !due && isUrgent()) {
       due = true;
       flusher.soon(round);
@@ -84,7 +88,9 @@ public final class Rounds {
   }
 
   private boolean isUrgent() {
-    return held >= open || bytes >= MOST_BYTES || (fillsMessages() && (queueIsShort() || (long) held * Flusher.URGENT_SHARE >= open));
+    return held >= open
+        || bytes >= MOST_BYTES
+        || (fillsMessages() && (queueIsShort() || (long) held * Flusher.URGENT_SHARE >= open));
   }
 
   private boolean queueIsShort() {
@@ -107,7 +113,8 @@ public final class Rounds {
     List<Member> links = List.copyOf(holding);
     holding.clear();
     held = 0;
-    heldForQueue = 0; bytes = 0;
+    heldForQueue = 0;
+    bytes = 0;
     pauses = 0;
     due = false;
     links.forEach(Member::flushRound);

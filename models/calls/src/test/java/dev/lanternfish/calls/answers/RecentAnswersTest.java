@@ -3,11 +3,12 @@ package dev.lanternfish.calls.answers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RecentAnswersTest {
   private final Random random = new Random(1);
@@ -15,18 +16,18 @@ class RecentAnswersTest {
 
   @Test
   void givesAKeysLatestValueOrNothingThroughManyLaps() {
-    byte[][] keys = new byte[4000][];
+    long[] keys = random.longs(4000).toArray();
     byte[][] latest = new byte[keys.length][];
-    Arrays.setAll(keys, _ -> bytes(41));
+
     int hits = 0;
     for (int step = 0; step < 200_000; step++) {
       int written = random.nextInt(keys.length);
       latest[written] =
-          bytes(random.nextInt(step % 10 == 0 ? 2 * RecentAnswers.MAX_RECORD_BYTES : 60));
-      recent.put(keys[written], latest[written]);
+          bytes(27 + random.nextInt(step % 10 == 0 ? 2 * RecentAnswers.MAX_RECORD_BYTES : 60));
+      recent.put(7, keys[written], latest[written]);
 
       int asked = random.nextInt(keys.length);
-      byte[] found = recent.get(keys[asked]);
+      byte[] found = get(keys[asked]);
       if (found != null) {
         assertThat(found).isEqualTo(latest[asked]);
         hits++;
@@ -35,27 +36,34 @@ class RecentAnswersTest {
     assertThat(hits).isBetween(40_000, 160_000);
   }
 
-  @Test
-  void keepsNearlyAllThatFitsUntilItIsCleared() {
-    List<byte[]> keys = new ArrayList<>();
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsNearlyAllThatFitsUntilItIsCleared(boolean wipes) {
+    List<Long> keys = new ArrayList<>();
     for (int i = 0; i < 2000; i++) {
-      keys.add(bytes(41));
-      recent.put(keys.getLast(), bytes(40));
+      keys.add(random.nextLong());
+      recent.put(7, keys.getLast(), bytes(67));
     }
-    assertThat(keys).filteredOn(key -> recent.get(key) != null).hasSizeGreaterThan(1950);
+    assertThat(keys).filteredOn(key -> get(key) != null).hasSizeGreaterThan(1950);
 
-    recent.clear();
-    assertThat(keys).allMatch(key -> recent.get(key) == null);
+    if (wipes) {
+      recent.clear();
+    } else {
+      recent.forget();
+    }
+    assertThat(keys).allMatch(key -> get(key) == null);
   }
 
   @Test
   void tellsApartKeysWithEqualHashes() {
-    byte[] key = {0, 31};
-    byte[] twin = {1, 0};
-    recent.put(key, bytes(8));
+    recent.put(1, 7, bytes(8));
 
-    assertThat(Arrays.hashCode(twin)).isEqualTo(Arrays.hashCode(key));
-    assertThat(recent.get(twin)).isNull();
+    assertThat(RecentAnswers.hash(7, 1)).isEqualTo(RecentAnswers.hash(1, 7));
+    assertThat(get(1)).isNull();
+  }
+
+  private byte[] get(long key) {
+    return recent.get(7, new long[] {~key, key})[1];
   }
 
   private byte[] bytes(int count) {

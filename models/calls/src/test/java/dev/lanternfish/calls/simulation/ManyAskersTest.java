@@ -54,7 +54,8 @@ class ManyAskersTest extends Simulated {
       caller
           .ask(job.site(site), List.of(Slices.utf8Slice(text)), 0)
           .thenAccept(
-              answer -> answered += answer.equals(new Answer.Value(Service.answerTo(text))) ? 1 : 0);
+              answer ->
+                  answered += answer.equals(new Answer.Value(Service.answerTo(text))) ? 1 : 0);
     }
   }
 

@@ -45,9 +45,8 @@ final class Network {
 
   long requestBytes;
 
- /** How many have been sent on links. */
- long messages;
-
+  /** How many have been sent on links. */
+  long messages;
 
   long mostQueuedBytes;
   private final Timeline time;
@@ -207,7 +206,8 @@ final class Network {
     @Override
     public void send(ByteBuf message) {
       int bytes = message.readableBytes();
-      messages++; queuedBytes += bytes;
+      messages++;
+      queuedBytes += bytes;
       mostQueuedBytes = Math.max(mostQueuedBytes, queuedBytes);
       lastArrival =
           Math.max(lastArrival, time.now() + delayTo(peer()))

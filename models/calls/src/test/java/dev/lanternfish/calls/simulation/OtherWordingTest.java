@@ -14,7 +14,6 @@ import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.net.Peer;
-import io.airlift.slice.Slices;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
@@ -38,7 +37,9 @@ class OtherWordingTest extends Simulated {
                 .link(world.workers.getFirst().member.peer(), Frames.TOPIC));
     otherRelease.add(new Frame.Open(1, job.epoch.id(), job.context, site, false));
     otherRelease.add(new Frame.Options(1, theirs));
-    otherRelease.add(new Frame.Asks(1, 1, new CallKey[] {new CallKey(1, 2, 3, 4)}, new byte[][] {"row".getBytes(UTF_8)}));
+    otherRelease.add(
+        new Frame.Asks(
+            1, 1, new CallKey[] {new CallKey(1, 2, 3, 4)}, new byte[][] {"row".getBytes(UTF_8)}));
     otherRelease.flush();
     world.time.run(2);
     world.query(List.of("row")).finish().assertRight();

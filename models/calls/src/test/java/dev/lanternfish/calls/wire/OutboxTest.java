@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.net.Link;
 import dev.lanternfish.net.Peer;
-import io.airlift.slice.Slices;
 import io.netty.buffer.AbstractByteBufAllocator;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
