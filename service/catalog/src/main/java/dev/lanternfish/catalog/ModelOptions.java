@@ -77,7 +77,7 @@ final class ModelOptions {
    *       that needs more, or whose answers are cut off.
    *   <li>{@code max_input_bytes} lets a statement end at a gateway that refuses long texts without
    *       saying why. It is off, since only the administrator knows the limit. Set it when an error
-   *       names it. See journal/bugs/Z90-errors-for-all-long-texts.md.
+   *       names it. See journal/bugs/fixed/Z90-errors-for-all-long-texts.md.
    *   <li>A {@code temperature} above 0 gives each row a random answer of its own. It is off, since
    *       no answer is then reused. Raise it where answers should vary.
    * </ul>

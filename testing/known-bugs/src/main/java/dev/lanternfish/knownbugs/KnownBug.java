@@ -15,7 +15,7 @@ import org.junit.jupiter.api.extension.ExtendWith;
 @Retention(RetentionPolicy.RUNTIME)
 @ExtendWith(ExpectedFailure.class)
 public @interface KnownBug {
-  /** The bug's id, as in journal/bugs and the README's known issues. */
+  /** The bug's id, as in journal/bugs and docs/known-issues.md. */
   String value();
 
   /**

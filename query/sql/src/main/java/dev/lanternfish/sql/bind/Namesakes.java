@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * Decides between a built-in function and a user's of the same name, as a release that adds a
- * built-in can leave them. See journal/bugs/Z2561-built-in-replaces-a-function.md.
+ * built-in can leave them. See journal/bugs/fixed/Z2561-built-in-replaces-a-function.md.
  */
 final class Namesakes {
   private Namesakes() {}
