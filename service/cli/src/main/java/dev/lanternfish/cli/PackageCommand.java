@@ -31,7 +31,8 @@ final class PackageCommand implements Callable<Integer> {
       tar.setLongFileMode(TarArchiveOutputStream.LONGFILE_POSIX);
       add(tar, home.resolve("lanternfish"), folder.resolve("bin/lanternfish"));
       add(tar, home.resolve("service/cli/target/lib"), folder.resolve("lib"));
-      for (String pages : List.of("README.md", "CHANGELOG.md", "deploy", "docs", "journal")) {
+      for (String pages :
+          List.of("README.md", "CHANGELOG.md", "deploy", "docs", "journal", "releases")) {
         add(tar, home.resolve(pages), folder.resolve(pages));
       }
     }

@@ -19,7 +19,8 @@ import software.amazon.awssdk.services.s3.model.CompleteMultipartUploadRequest;
  * the upload replaces. MinIO abandons a request when its connection closes, but watches for that
  * only once it has read the whole body, and it stops reading at the end of the XML. So the XML is
  * followed by more white space than MinIO reads ahead. Such a request must not ask to close its
- * connection, or the unread rest resets it before the reply arrives. See Z3504 in journal/bugs/fixed.
+ * connection, or the unread rest resets it before the reply arrives. See Z3504 in
+ * journal/bugs/fixed.
  */
 final class PaddedCompletions implements ExecutionInterceptor {
   private static final String PADDING = " ".repeat(16 << 10);

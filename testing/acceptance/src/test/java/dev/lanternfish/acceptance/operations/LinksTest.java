@@ -29,7 +29,8 @@ class LinksTest {
   private static final Path HOME = Path.of(System.getProperty("lanternfish.home"));
 
   @ParameterizedTest
-  @ValueSource(strings = {"README.md", "CHANGELOG.md", "CONTRIBUTING.md", "docs", "journal"})
+  @ValueSource(
+      strings = {"README.md", "CHANGELOG.md", "CONTRIBUTING.md", "docs", "journal", "releases"})
   void everyRelativeLinkResolves(String place) throws IOException {
     List<Path> pages;
     try (Stream<Path> files = Files.walk(HOME.resolve(place))) {

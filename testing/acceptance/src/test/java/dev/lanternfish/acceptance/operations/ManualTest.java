@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Streams;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
@@ -29,9 +30,10 @@ class ManualTest {
 
   static List<String> pages() throws IOException {
     List<String> pages = new ArrayList<>();
-    try (Stream<Path> docs = Files.walk(HOME.resolve("docs"))) {
+    try (Stream<Path> docs = Files.walk(HOME.resolve("docs"));
+        Stream<Path> releases = Files.list(HOME.resolve("releases"))) {
       for (Path page :
-          Stream.concat(Stream.of(HOME.resolve("README.md")), docs.sorted()).toList()) {
+          Streams.concat(Stream.of(HOME.resolve("README.md")), docs, releases).sorted().toList()) {
         if (page.toString().endsWith(".md") && !examples(page).isEmpty()) {
           pages.add(HOME.relativize(page).toString());
         }
