@@ -65,11 +65,11 @@ final class DenseModel implements LinearModel {
   }
 
   @Override
-  public double[] scores(int[] slots) {
+  public double[] scores(int[] slots, int count) {
     int[] sums = new int[labels + 1 + Long.BYTES];
-    for (int from = 0; from < slots.length; from += SLOTS_AT_ONCE) {
+    for (int from = 0; from < count; from += SLOTS_AT_ONCE) {
       for (int column = 0; column <= labels; column += Long.BYTES) {
-        addEightColumns(slots, from, Math.min(slots.length, from + SLOTS_AT_ONCE), column, sums);
+        addEightColumns(slots, from, Math.min(count, from + SLOTS_AT_ONCE), column, sums);
       }
     }
     double norm = Math.sqrt(sums[0]);

@@ -52,7 +52,13 @@ final class Features {
   }
 
   /** The distinct slots. Slot 0, which every text has, is the bias. */
-  int[] of(Slice text) {
+  int[] of(Slice text) { return Arrays.copyOf(slots, find(text)); }
+
+ /** The model's scores for those slots, which are not copied. */
+ double[] scores(Slice text, LinearModel model) { return model.scores(slots, find(text)); }
+
+ /** Leaves them at the start of {@link #slots}, and returns their number. */
+ private int find(Slice text) {
     byte[] bytes = text.byteArray();
     int end = text.byteArrayOffset() + Math.min(text.length(), MOST_BYTES);
     int count = add(0, 0);
@@ -78,7 +84,7 @@ final class Features {
     for (int i = 0; i < count; i++) {
       seen[slots[i] >>> 6] = 0;
     }
-    return Arrays.copyOf(slots, count);
+    return count;
   }
 
   /** Lower case, with one digit for all and a space for punctuation. Other scripts are kept. */

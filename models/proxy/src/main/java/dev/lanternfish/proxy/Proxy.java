@@ -183,7 +183,7 @@ public final class Proxy {
       if (asked.contains(hash)) {
         return UNSURE;
       }
-      double[] scores = model.scores(features.of(text));
+      double[] scores = features.scores(text, model);
       return thresholdsFor(hash).accept(scores) ? LinearModel.winner(scores) : UNSURE;
     };
   }

@@ -109,11 +109,10 @@ final class SparseModel implements LinearModel {
   }
 
   @Override
-  public double[] scores(int[] slots) {
+  public double[] scores(int[] slots, int count) {
     int[] sums = new int[labels];
     int squared = 0;
-    for (int slot : slots) {
-      squared += squares[slot];
+    for (int next = 0; next < count; next++) { int slot = slots[next]; squared += squares[slot];
       for (int i = starts[slot], end = starts[slot + 1]; i < end; i++) {
         sums[indexOf(entries[i])] += (byte) entries[i];
       }

@@ -1,5 +1,10 @@
 package dev.lanternfish.core.model;
 
+import java.nio.ByteOrder;
+import java.lang.invoke.VarHandle;
+import java.lang.invoke.MethodHandles;
+import com.google.common.collect.ImmutableSet;
+import java.util.ArrayList;
 import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -29,12 +34,7 @@ public sealed interface ThoughtEnd {
     // That API returns thoughts in blocks of their own.
     return model.gateway().api() == Gateway.Api.ANTHROPIC
         ? new None()
-        : new Undeclared(
-            Stream.concat(
-                    Stream.of(question.instruction()),
-                    texts.stream().map(text -> new String(text, UTF_8)))
-                .flatMap(Undeclared::tagsIn)
-                .collect(toImmutableSet()));
+        : Undeclared.of(question.instruction(), texts);
   }
 
   /** The reply without the one thought that it is sure to start with, if any. */
@@ -132,8 +132,10 @@ public sealed interface ThoughtEnd {
             "◁/think▷",
             "<channel|>",
             "<|channel|>final",
-            "<unused95>",
-            "assistantfinal");
+            "<unused95>");
+
+ /** The one such end that has no bracket. */
+ private static final String BARE_END = "assistantfinal";
 
     private static final List<String> SIGNS_OF_TAGS =
         List.of("</", "[/", "<|", "|>", "<｜", "｜>", "◁", OPENING);
@@ -143,10 +145,57 @@ public sealed interface ThoughtEnd {
         Pattern.compile(
             "<think>|(?:</|\\[/|<[|｜]|◁)[^\\s<>\\[\\]|｜◁▷]{0,60}+(?:[|｜]?>|[]▷])?|\\w{0,30}+[|｜]>");
 
-    private static Stream<String> tagsIn(String text) {
-      return SIGNS_OF_TAGS.stream().anyMatch(text::contains)
-          ? TAG.matcher(text).results().map(MatchResult::group)
-          : Stream.empty();
+    private static final Undeclared WITHOUT_TAGS = new Undeclared(Set.of());
+    private static final VarHandle LONGS =
+        MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+    private static final long EACH_BYTE = 0x0101010101010101L;
+
+    /** The second byte of the triangle in {@link #SIGNS_OF_TAGS}. */
+    private static final int OF_TRIANGLE = 0x97;
+
+    private static Undeclared of(String instruction, List<byte[]> texts) {
+      List<String> tags = new ArrayList<>(tagsIn(instruction));
+      for (byte[] text : texts) {
+        if (mayHaveTags(text)) {
+          tags.addAll(tagsIn(new String(text, UTF_8)));
+        }
+      }
+      return tags.isEmpty() ? WITHOUT_TAGS : new Undeclared(ImmutableSet.copyOf(tags));
+    }
+
+    /** Every sign has an angle bracket, a square one or a triangle, and few texts have any. */
+    private static boolean mayHaveTags(byte[] text) {
+      if (text.length < Long.BYTES) {
+        return true;
+      }
+      long found = 0;
+      for (int at = 0; at < text.length; at += Long.BYTES) {
+        long eight = (long) LONGS.get(text, Math.min(at, text.length - Long.BYTES));
+        found |=
+            equalTo(eight | (('<' ^ '>') * EACH_BYTE), '>')
+                | equalTo(eight, '[')
+                | equalTo(eight, OF_TRIANGLE);
+      }
+      return (found & (EACH_BYTE << 7)) != 0;
+    }
+
+    /** The top bit of some byte is set if any of the eight is this one. */
+    private static long equalTo(long eight, int wanted) {
+      long differences = eight ^ (wanted * EACH_BYTE);
+      return (differences - EACH_BYTE) & ~differences;
+    }
+
+    private static boolean mayHaveTags(String text) {
+      return text.indexOf('<') >= 0
+          || text.indexOf('>') >= 0
+          || text.indexOf('[') >= 0
+          || text.indexOf('◁') >= 0;
+    }
+
+    private static List<String> tagsIn(String text) {
+      return mayHaveTags(text) && SIGNS_OF_TAGS.stream().anyMatch(text::contains)
+          ? TAG.matcher(text).results().map(MatchResult::group).toList()
+          : List.of();
     }
 
     @Override
@@ -161,9 +210,8 @@ public sealed interface ThoughtEnd {
 
     @Override
     public boolean admits(String answer) {
-      return !startsWithThought(answer)
-          && KNOWN_ENDS.stream().noneMatch(answer::contains)
-          && tagsIn(answer).allMatch(tag -> tag.equals(OPENING) || requestTags.contains(tag));
+      if (!mayHaveTags(answer)) { return !answer.contains(BARE_END); }
+ return !startsWithThought(answer) && !answer.contains(BARE_END) && KNOWN_ENDS.stream().noneMatch(answer::contains) && tagsIn(answer).stream().allMatch(tag -> tag.equals(OPENING) || requestTags.contains(tag));
     }
 
     @Override

@@ -107,15 +107,10 @@ final class FairTree<T> {
     if (parent == null) {
       return;
     }
-    if (isWaiting) {
-      parent.waiting.remove(this);
-    }
-    parent.virtualTime = Math.max(parent.virtualTime, start);
+    // An only child keeps its place.
+ boolean moves = isWaiting && parent.waiting.size() > 1; if (moves) { parent.waiting.remove(this); } parent.virtualTime = Math.max(parent.virtualTime, start);
     start = Math.max(start, parent.virtualTime - MOST_LAG / weight) + seconds / weight;
-    if (isWaiting) {
-      parent.enqueue(this);
-    }
-    parent.charge(seconds);
+    if (moves) { parent.enqueue(this); } parent.charge(seconds);
   }
 
   /** Removes this leaf, and the nodes that held nothing else. */

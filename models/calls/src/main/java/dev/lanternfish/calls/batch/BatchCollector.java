@@ -2,7 +2,7 @@ package dev.lanternfish.calls.batch;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.lanternfish.calls.request.Overlap;
+import dev.lanternfish.calls.request.WordOverlap;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.ScratchFile;
 import dev.lanternfish.core.SqlException;
@@ -256,7 +256,7 @@ final class BatchCollector implements BatchApi.Results, AutoCloseable {
         || line.question().shape().hasFewValues()) {
       return new BitSet();
     }
-    return new Overlap(
+    return new WordOverlap(
             results.stream().map(each -> ((Result.Value) each).bytes()).toList(), line.texts())
         .suspects();
   }

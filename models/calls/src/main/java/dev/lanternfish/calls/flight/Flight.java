@@ -28,7 +28,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one pursuit of a key on this owner, which every equal ask joins. It stands in the queue of
+ * Deduplicates an owner's concurrent asks for one key (single-flight). It stands in the queue of
  * each site that wants it, and the first to reach it pays. A value goes to them all. A failure goes
  * only to the statement that met it, and the others then ask for themselves.
  */
@@ -38,43 +38,6 @@ final class Flight implements Pursuit {
   /** A call that is not sent by then may be waiting out an outage. */
   private static final long SOON_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /**
-   * An owner's flights. A view's keys differ from the model's common ones, so its flight cannot be
-   * joined by a query's. The later of the two waits for the other, and then finds its answer
-   * stored.
-   */
-  static final class Table {
-    /** False for the calls of late owners, whose answers are neither looked up nor stored. */
-    final boolean stores;
-
-    Table(boolean stores) {
-      this.stores = stores;
-    }
-
-    final Map<CallKey, Flight> byKey = new HashMap<>();
-
-    /** The views' flights that are buying, by their keys on the common namespace. */
-    final Map<CallKey, Flight> ofViews = new HashMap<>();
-
-    /** Another flight that is about to store an answer under this common key. */
-    @Nullable Flight buyerOf(CallKey common, Flight asking) {
-      return twinOf(common, asking) instanceof Flight other
-              && other.submitted
-              && other.isWorthAwaiting()
-          ? other
-          : null;
-    }
-
-    /** Another flight for the same input, on another namespace. */
-    @Nullable Flight twinOf(CallKey common, Flight asking) {
-      Flight view = ofViews.isEmpty() ? null : ofViews.get(common);
-      if (view != null && view != asking) {
-        return view;
-      }
-      return !asking.over && common.equals(asking.key) ? null : byKey.get(common);
-    }
-  }
-
   /** What found that a site's call must be bought. */
   interface Check {
     void repeat();
@@ -83,14 +46,14 @@ final class Flight implements Pursuit {
     boolean isSearching();
   }
 
-  final Table table;
+  final FlightTable table;
   final Loop loop;
   final Replaced replaced = new Replaced();
 
   private final CallKey key;
   private final Room.Share host;
   private final List<Interest> interests = new ArrayList<>(1);
-  private final List<Call.Carrier> carriers = new ArrayList<>(1);
+  private final List<Call.Carrier> carriers = new ArrayList<>(0);
 
   private long heldBytes = BYTES;
   private Texts.@Nullable Text text;
@@ -106,7 +69,7 @@ final class Flight implements Pursuit {
   private boolean over;
 
   /** {@code host} is charged for its memory. */
-  Flight(Table table, Loop loop, CallKey key, Room.Share host) {
+  Flight(FlightTable table, Loop loop, CallKey key, Room.Share host) {
     this.table = table;
     this.loop = loop;
     this.key = key;
@@ -161,7 +124,9 @@ final class Flight implements Pursuit {
     return lookedUpAt;
   }
 
-  boolean isSubmitted() {
+  boolean isOver() { return over; }
+
+ boolean isSubmitted() {
     return submitted;
   }
 
@@ -264,7 +229,12 @@ final class Flight implements Pursuit {
       this.site = site;
     }
 
-    private Flight flight() {
+    /** The identity's hash would cost each call a call into the JVM. */
+ @Override public int hashCode() { return key.hashCode(); }
+
+ @Override public boolean equals(Object other) { return this == other; }
+
+ private Flight flight() {
       return Flight.this;
     }
 

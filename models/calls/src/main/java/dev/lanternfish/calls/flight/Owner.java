@@ -49,8 +49,8 @@ public final class Owner {
   private final OwnedStatement.Services services;
   private final Map<Link, AskerLink> links = new HashMap<>();
   private final Map<StatementContext, OwnedStatement> statements = new LinkedHashMap<>();
-  private final Flight.Table flights = new Flight.Table(true);
-  private final Flight.Table substitutions = new Flight.Table(false);
+  private final FlightTable flights = new FlightTable(true);
+  private final FlightTable substitutions = new FlightTable(false);
   private final Map<List<Object>, RemoteModel> remoteModels =
       CacheBuilder.newBuilder()
           .maximumSize(REMEMBERED_MODELS)

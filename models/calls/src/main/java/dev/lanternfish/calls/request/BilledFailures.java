@@ -24,9 +24,7 @@ final class BilledFailures {
     held.add(call);
   }
 
-  void forget(Call call) {
-    held.remove(call);
-  }
+  void forget(Call call) { if (!held.isEmpty()) { held.remove(call); } }
 
   boolean holds(Call call) {
     return held.contains(call);

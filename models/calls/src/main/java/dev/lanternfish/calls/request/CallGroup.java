@@ -1,5 +1,9 @@
 package dev.lanternfish.calls.request;
 
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.gateway.provider.Result;
+import java.util.function.Consumer;
+import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.input.Input;
@@ -86,7 +90,7 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   private Listener listener;
   private CacheKeys.@Nullable Key cacheKey;
   private @Nullable Handle handle;
-  private int needed;
+  private @Nullable PackScreen screen; private int needed;
   private boolean inherited;
   private boolean heldBack;
 
@@ -249,8 +253,23 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
     }
   }
 
-  @Override
-  public void ended(Outcome outcome, long now) {
+  @Override public Consumer<List<Result>> packCheck() {
+  if (check != null && !inherited && !prompt.question().shape().hasFewValues()) {
+    try { PackScreen ahead = new PackScreen(calls); screen = ahead; return ahead::suspects; }
+    catch (SqlException diskFailed) {
+      // The loop tries again, and then fails the statement.
+    }
+  }
+  return _ -> {}; }
+
+  /** The rows of a pack of prose whose values seem to be about another's text. */
+  BitSet suspects(List<Result> values) {
+    PackScreen ready = screen == null ? new PackScreen(calls) : screen;
+    screen = null;
+    return ready.suspects(values);
+  }
+
+  @Override public void ended(Outcome outcome, long now) {
     handle = null;
     if (cacheKey != null && outcome instanceof Outcome.Answered) {
       cacheKey.answered();

@@ -117,7 +117,7 @@ final class CheckedPacks {
         withheld.set((first + i) % rows);
       }
       if (!shape.hasFewValues()) {
-        withheld.or(new Overlap(answers, texts(group)).suspects());
+        withheld.or(group.suspects(results));
       }
     }
     for (int i = withheld.nextSetBit(0); i >= 0; i = withheld.nextSetBit(i + 1)) {
@@ -144,14 +144,7 @@ final class CheckedPacks {
     }
   }
 
-  private static List<byte[]> answers(List<Result> ofPack) {
+  static List<byte[]> answers(List<Result> ofPack) {
     return Lists.transform(ofPack, each -> ((Result.Value) each).bytes());
-  }
-
-  /** A call that another request has answered has no text any more. */
-  private static List<byte[]> texts(CallGroup group) {
-    return group.calls.stream()
-        .map(call -> call.state == Call.State.SENT ? call.text() : new byte[0])
-        .toList();
   }
 }

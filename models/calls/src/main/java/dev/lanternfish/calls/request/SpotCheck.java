@@ -106,7 +106,7 @@ final class SpotCheck {
   private boolean textsAgree(byte[] answer, byte[] other, List<byte[]> neighbours) {
     List<byte[]> candidates = new ArrayList<>(neighbours);
     candidates.set(position, other);
-    Overlap overlap = new Overlap(List.of(answer), candidates);
+    WordOverlap overlap = new WordOverlap(List.of(answer), candidates);
     for (int i = 0; i < candidates.size(); i++) {
       if (overlap.score(0, i) >= CLEARLY * overlap.score(0, position)) {
         return false;

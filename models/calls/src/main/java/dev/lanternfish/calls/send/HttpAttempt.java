@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.send;
 
+import dev.lanternfish.gateway.provider.Result;
+import java.util.function.Consumer;
+import java.util.List;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lanternfish.calls.spending.Account;
@@ -58,7 +61,10 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
   private @Nullable Account sponsor;
 
   private Runnable hangUp = () -> {};
-  private boolean arrived;
+  /** Null unless another thread has parsed its reply. */
+ private Prompt.@Nullable Parsed parsed;
+
+ private boolean arrived;
 
   /** Whether this node may have ended it, so that the gateway has yet to hear of that. */
   private boolean hungUp;
@@ -132,10 +138,10 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
     }
   }
 
-  @Override
-  public void replied(Reply reply) {
-    unanswered = false;
-    Outcome outcome = decoder.decode(reply);
+  @Override public Runnable readingOf(Reply reply) { Consumer<List<Result>> check = request.packCheck();
+   return () -> { Prompt.Parsed read = decoder.parse(reply); check.accept(read.pack()); parsed = read; }; }
+
+ @Override public void replied(Reply reply) { unanswered = false; Outcome outcome = parsed == null ? decoder.decode(reply) : parsed.outcome().get(); parsed = null;
     long now = observer.nanos();
     TokenUsage usage = request.load().plausible(outcome.usage());
     // A success that cannot be read may have filled its cap.

@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.send;
 
+import dev.lanternfish.gateway.provider.Result;
+import java.util.function.Consumer;
+import java.util.List;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.gateway.provider.Outcome;
@@ -41,6 +44,9 @@ public interface Request {
   Prompt.Encoded encode();
 
   void sent(Handle handle, long now);
+
+  /** A check of a pack's values that any thread may make, before the request hears its end. */
+  Consumer<List<Result>> packCheck();
 
   void ended(Outcome outcome, long now);
 

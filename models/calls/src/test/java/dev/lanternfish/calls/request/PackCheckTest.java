@@ -121,7 +121,7 @@ class PackCheckTest {
   }
 
   private static String suspects(List<byte[]> texts, String... answers) {
-    return new Overlap(utf8(answers), texts).suspects().toString();
+    return new WordOverlap(utf8(answers), texts).suspects().toString();
   }
 
   private static List<byte[]> utf8(String... texts) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.api;
 
+import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -51,10 +52,16 @@ final class ChatAnswers {
     return rows == 1 && shape instanceof AnswerShape.Text;
   }
 
+  /** A pack's values if the content is their JSON and nothing else, or else none. Any thread. */
+  List<Result> unpackIfBare(String content, List<ThoughtEnd> thoughtEnds) {
+    return requireNonNullElse(unpack(Bodies.parse(content.getBytes(UTF_8)), thoughtEnds), List.of());
+  }
+
   /**
    * @param thoughtEnds for each row, as if it had been asked about alone
+   * @param pack what {@link #unpackIfBare} has found in its content
    */
-  Outcome read(Completion completion, List<ThoughtEnd> thoughtEnds) {
+  Outcome read(Completion completion, List<ThoughtEnd> thoughtEnds, List<Result> pack) {
     int rows = thoughtEnds.size();
     if (completion.ending() == Completion.Ending.BROKEN) {
       return new Outcome.Transient("the gateway broke the answer off", completion.usage());
@@ -64,9 +71,7 @@ final class ChatAnswers {
     List<Result> results;
     if (rows == 1) {
       results = List.of(failure == null ? single(completion.content(), prose) : failure);
-    } else {
-      results = failure == null ? unpack(json(completion.content()), thoughtEnds) : null;
-    }
+    } else if (failure == null) { results = pack.isEmpty() ? unpack(json(completion.content()), thoughtEnds) : pack; } else { results = null; }
     if (completion.ending() == Completion.Ending.UNKNOWN
         && (results == null || results.getFirst() instanceof Result.Failure)) {
       return new Outcome.Unusable(UNKNOWN_ENDING, false, completion.usage());

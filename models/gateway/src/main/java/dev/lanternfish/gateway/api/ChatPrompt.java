@@ -178,13 +178,14 @@ final class ChatPrompt implements Prompt {
     byte[] field = (",\"prompt_cache_key\":\"" + cacheKey + "\"}").getBytes(US_ASCII);
     byte[] body = Arrays.copyOf(post.body(), post.body().length - 1 + field.length);
     System.arraycopy(field, 0, body, body.length - field.length, field.length);
-    return new Encoded(post.withBody(body), reply -> decodeWithKey(reply, plain.decoder()));
+    Parser parser = reply -> { Parsed usual = plain.decoder().parse(reply); return new Parsed(() -> decodeWithKey(reply, usual), usual.pack()); };
+ return new Encoded(post.withBody(body), parser);
   }
 
   /**
    * A server that knows no such field may not name it, so any refusal counts until one is taken.
    */
-  private Outcome decodeWithKey(Reply reply, Decoder usual) {
+  private Outcome decodeWithKey(Reply reply, Parsed usual) {
     if (!dialect.hasTakenCacheKey && reply.status() != 200) {
       // The usual decoder would take it for a refusal of the cache's marks.
       var refusal = new Refusal(model, reply, 0);
@@ -193,7 +194,7 @@ final class ChatPrompt implements Prompt {
         return new Outcome.Reworded(refusal.usage());
       }
     }
-    Outcome outcome = usual.decode(reply);
+    Outcome outcome = usual.outcome().get();
     dialect.hasTakenCacheKey |= outcome instanceof Outcome.Answered;
     if (!dialect.hasTakenCacheKey
         && (outcome instanceof Outcome.Unexplained || outcome instanceof Outcome.Fatal)) {
@@ -299,7 +300,7 @@ final class ChatPrompt implements Prompt {
   }
 
   /** A request as it was worded, which may be out of date when its reply comes. */
-  private final class Sent implements Decoder {
+  private final class Sent implements Parser {
     private final int rows;
     private final int cap;
     private final Tier tier;
@@ -322,8 +323,7 @@ final class ChatPrompt implements Prompt {
       rows = texts.size();
       thoughtEnd = ThoughtEnd.of(model, question, texts);
       thoughtEndOfRows =
-          rows > 1 && shape instanceof AnswerShape.Text
-              ? texts.stream().map(text -> ThoughtEnd.of(model, question, List.of(text))).toList()
+          rows > 1 && shape instanceof AnswerShape.Text && !thoughtEnd.equals(ThoughtEnd.of(model, question, List.of())) ? texts.stream().map(text -> ThoughtEnd.of(model, question, List.of(text))).toList()
               : Collections.nCopies(rows, thoughtEnd);
       this.tier = tier;
       cap = request.cap();
@@ -337,8 +337,11 @@ final class ChatPrompt implements Prompt {
     }
 
     @Override
-    public Outcome decode(Reply reply) {
-      Completion written = reply.status() == 200 ? api.read(reply.body(), inputTokens) : null;
+    public Parsed parse(Reply reply) { Completion written = reply.status() == 200 ? api.read(reply.body(), inputTokens) : null;
+   List<Result> pack = written == null || rows == 1 ? List.of() : answers.unpackIfBare(written.content(), thoughtEndOfRows);
+   return new Parsed(() -> judge(reply, written, pack), pack); }
+
+   private Outcome judge(Reply reply, @Nullable Completion written, List<Result> pack) {
       if (written == null) {
         return refused(new Refusal(model, reply, inputTokens));
       }
@@ -354,13 +357,13 @@ final class ChatPrompt implements Prompt {
         schemaRefusalsToIgnore = REFUSALS_OF_A_WORKING_SCHEMA;
       }
       Completion completion =
-          written.cleaned(thoughtEnd, content -> answers.isWhole(content, rows), cap, tier);
+          written.cleaned(thoughtEnd, content -> !pack.isEmpty() || answers.isWhole(content, rows), cap, tier);
       dialect.reportsCacheWrites |= completion.usage().cacheWriteTokens() > 0;
       if (completion.ranOutReasoning() && !roomToReason) {
         dialect.reasons = true;
         return new Outcome.Reworded(completion.usage());
       }
-      Outcome outcome = answers.read(completion, thoughtEndOfRows);
+      Outcome outcome = answers.read(completion, thoughtEndOfRows, pack);
       outcome =
           cut.check(
               wantsLogprobs ? Logprobs.rate(outcome, shape, completion) : outcome,

@@ -28,7 +28,7 @@ record CutInputs(boolean isChat, long leastTokens) {
   /** A word takes a token or more, but for a few pairs that some tokenizers join. */
   private static final double LEAST_TOKENS_PER_WORD = 0.75;
 
-  private static final int IDEOGRAPHS_PER_WORD = 4;
+  
 
   /** The instruction is not counted, since a server may leave out what it has cached. */
   static CutInputs ofChat(Model model, List<byte[]> texts) {
@@ -70,34 +70,11 @@ record CutInputs(boolean isChat, long leastTokens) {
     }
     long least = bytes / MOST_BYTES_PER_TOKEN;
     if (least > smallestContext(isChat)) {
-      long words = texts.stream().mapToLong(CutInputs::words).sum();
+      // Bytes alone would not do, since one token can hold a whole line of spaces or dashes.
+ long words = texts.stream().mapToLong(WordCount::of).sum();
       least = Math.min(least, (long) (words * LEAST_TOKENS_PER_WORD));
     }
     return new CutInputs(isChat, least);
-  }
-
-  /** Bytes alone would not do, since one token can hold a whole line of spaces or dashes. */
-  private static long words(byte[] utf8) {
-    long words = 0;
-    long ideographs = 0;
-    boolean inWord = false;
-    for (byte each : utf8) {
-      int unit = Byte.toUnsignedInt(each);
-      if (unit >= 0xE4 && unit <= 0xE9) {
-        ideographs++;
-      } else if (unit <= ' ') {
-        inWord = false;
-      } else if (!inWord && startsLetterOrDigit(unit)) {
-        inWord = true;
-        words++;
-      }
-    }
-    return words + ideographs / IDEOGRAPHS_PER_WORD;
-  }
-
-  /** From U+2000 on, there are symbols and the scripts that have no spaces. */
-  private static boolean startsLetterOrDigit(int unit) {
-    return unit < 0x80 ? Character.isLetterOrDigit(unit) : unit >= 0xC3 && unit < 0xE2;
   }
 
   /**

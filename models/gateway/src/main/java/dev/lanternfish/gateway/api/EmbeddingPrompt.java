@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.api;
 
+import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.model.Tier;
@@ -70,14 +71,12 @@ record EmbeddingPrompt(Model model, Question question, VectorCoding coding) impl
     long tokens = inputTokens(rows, texts.stream().mapToLong(text -> text.length).sum());
     int replyBytes = Math.clamp((rows + 1L) * REPLY_BYTES_PER_ROW, 0, MAX_REPLY_BYTES);
     CutInputs cut = CutInputs.ofEmbeddings(model, texts);
-    return new Encoded(
-        new Post("embeddings", body, replyBytes),
-        reply -> decode(reply, rows, tokens, cut, base64, tier));
+    Parser parser = reply -> { Vectors.Read read = reply.status() == 200 ? Vectors.read(reply.body(), rows, tokens) : null;
+   return new Parsed(() -> judge(reply, read, tokens, cut, base64, tier), List.of()); };
+   return new Encoded(new Post("embeddings", body, replyBytes), parser);
   }
 
-  private Outcome decode(
-      Reply reply, int rows, long tokens, CutInputs cut, boolean base64, Tier tier) {
-    Vectors.Read read = reply.status() == 200 ? Vectors.read(reply.body(), rows, tokens) : null;
+  private Outcome judge(Reply reply, Vectors.@Nullable Read read, long tokens, CutInputs cut, boolean base64, Tier tier) {
     if (read == null) {
       Refusal refusal = new Refusal(model, reply, tokens);
       return base64 && refusal.isAboutEncoding() ? askPlainly(refusal.usage()) : refusal.outcome();

@@ -1,5 +1,8 @@
 package dev.lanternfish.gateway.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import com.google.common.collect.ObjectArrays;
+import java.util.Arrays;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -19,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * all fields have been added, any thread may read.
  */
 final class JsonFields {
-  private static final JsonNode SOME_OBJECT = JsonNodeFactory.instance.objectNode();
+  static final JsonNode SOME_OBJECT = JsonNodeFactory.instance.objectNode();
   private static final String FIRST_ELEMENT = "0";
 
   /** A place in the document. */
@@ -28,8 +31,29 @@ final class JsonFields {
     private final Map<String, Field> members = new HashMap<>();
     private @Nullable Field firstElement;
 
-    private Field(int slot) {
-      this.slot = slot;
+    /** The same members, with their names as UTF-8. */
+    private Member[] listed = {};
+
+    private record Member(byte[] name, Field field) {}
+
+    private Field(int slot) { this.slot = slot; }
+
+    boolean isLeaf() { return listed.length == 0 && firstElement == null; }
+
+    @Nullable Field firstElement() { return firstElement; }
+
+    /** The chosen member whose name is in that range, if any. */
+    @Nullable Field member(byte[] document, int from, int to) {
+      for (Member member : listed) {
+        if (member.name.length == to - from && Arrays.equals(member.name, 0, to - from, document, from, to)) { return member.field; }
+      }
+      return null;
+    }
+
+    private Field addMember(String name, int slot) {
+      var member = new Field(slot);
+      listed = ObjectArrays.concat(listed, new Member(name.getBytes(UTF_8), member));
+      return member;
     }
   }
 
@@ -46,7 +70,11 @@ final class JsonFields {
       return bySlot[field.slot] instanceof JsonNode value ? value : MissingNode.getInstance();
     }
 
-    private void clear(@Nullable Field field) {
+    boolean has(Field field) { return bySlot[field.slot] != null; }
+
+ void set(Field field, JsonNode value) { bySlot[field.slot] = value; }
+
+ private void clear(@Nullable Field field) {
       if (field != null && bySlot[field.slot] != null) {
         bySlot[field.slot] = null;
         field.members.values().forEach(this::clear);
@@ -68,7 +96,7 @@ final class JsonFields {
         field.firstElement = field.firstElement == null ? new Field(slots++) : field.firstElement;
         field = field.firstElement;
       } else {
-        field = field.members.computeIfAbsent(name.intern(), _ -> new Field(slots++));
+        Field parent = field; field = field.members.computeIfAbsent(name.intern(), _ -> parent.addMember(name, slots++));
       }
     }
     return field;
@@ -79,7 +107,10 @@ final class JsonFields {
   }
 
   /** All are missing unless the bytes are one JSON value. */
-  Values read(byte[] document) {
+  Values read(byte[] document) { Values values = none(); return PlainJson.tryRead(document, root, values) ? values : parse(document); }
+
+ /** The same, by Jackson alone. */
+ Values parse(byte[] document) {
     try (JsonParser json = Bodies.JSON.createParser(document)) {
       json.nextToken();
       Values values = read(json);
@@ -105,7 +136,7 @@ final class JsonFields {
     // Of two members with one name, only the last counts.
     into.clear(field);
     into.bySlot[field.slot] = MissingNode.getInstance();
-    if (field.members.isEmpty() && field.firstElement == null) {
+    if (field.isLeaf()) {
       into.bySlot[field.slot] = value(json);
     } else if (token == JsonToken.START_OBJECT) {
       into.bySlot[field.slot] = SOME_OBJECT;

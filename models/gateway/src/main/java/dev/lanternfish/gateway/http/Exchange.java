@@ -16,6 +16,9 @@ public final class Exchange {
 
     void replied(Reply reply);
 
+    /** Work on a successful reply that another thread may do, before this one hears of it. */
+    default Runnable readingOf(Reply reply) { return () -> {}; }
+
     void failed(String cause);
 
     /** The connection ended under several requests, or by our own doing. */
@@ -37,11 +40,14 @@ public final class Exchange {
   private final Listener listener;
   private final Runnable onArrival;
   private final Set<Exchange> open;
-  private final Habits habits;
+  private final Habits habits; private final ReplyReaders readers;
   private Runnable hangUp = () -> {};
   private @Nullable String timedOut;
   private boolean arrived;
   private boolean wanted = true;
+
+ /** Whether its reply has come, and is with the readers. */
+ private boolean beingRead;
 
   /** {@code open} holds the exchange until it ends. */
   Exchange(
@@ -50,7 +56,7 @@ public final class Exchange {
       Listener listener,
       Runnable onArrival,
       Set<Exchange> open,
-      Habits habits) {
+      Habits habits, ReplyReaders readers) { this.readers = readers;
     this.target = target;
     this.onArrival = onArrival;
     maxReplyBytes = post.maxReplyBytes();
@@ -96,10 +102,14 @@ public final class Exchange {
     arrive();
     if (target.onStatus.excuses(reply.status())) {
       turnAway();
-    } else if (end()) {
-      listener.replied(reply);
-    }
-  }
+    } else if (reply.status() == 200 && wanted && timedOut == null && open.contains(this) && readers.wants(reply.body().length)) {
+      beingRead = true;
+      // Its connection may carry another request by then.
+      hangUp = () -> {};
+      readers.add(reply.body().length, listener.readingOf(reply), () -> deliver(reply));
+    } else { deliver(reply); } }
+
+  private void deliver(Reply reply) { if (end()) { listener.replied(reply); } }
 
   void fail(String cause) {
     if (open.contains(this)) {
@@ -113,8 +123,7 @@ public final class Exchange {
 
   /** It fails once the connection has hung up, since until then it takes one of the slots. */
   void timeOut(String cause) {
-    timedOut = cause;
-    hangUp();
+    if (!beingRead) { timedOut = cause; hangUp(); }
   }
 
   void lose(String cause) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.http;
 
+import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -58,7 +59,7 @@ public final class GatewayClient implements AutoCloseable {
   private final EventLoop loop;
   private final Connector connector;
   private final Habits habits;
-  private final ReplyRoom room = new ReplyRoom();
+  private final ReplyReaders readers; private final ReplyRoom room = new ReplyRoom();
   private final Reconnects reconnects = new Reconnects();
   private final FailureRuns failures = new FailureRuns();
   private final Duration timeout;
@@ -108,7 +109,7 @@ public final class GatewayClient implements AutoCloseable {
       Runnable onReady) {
     habits = new Habits(gateway.name());
     this.loop = transport.group().next();
-    this.timeout = gateway.timeout();
+    readers = new ReplyReaders(loop, ReplyReaders.SHARED); this.timeout = gateway.timeout();
     this.deliveryTimeout = deliveryTimeout;
     this.onReady = onReady;
     connector = new Connector(transport, gateway, environment, deliveryTimeout, new Pool());
@@ -195,7 +196,7 @@ public final class GatewayClient implements AutoCloseable {
           }
           undeliveredBytes -= bytes;
         };
-    Exchange exchange = new Exchange(target, post, listener, delivered, open, habits);
+    Exchange exchange = new Exchange(target, post, listener, delivered, open, habits, readers);
     connection.send(target, post, exchange);
     if (connection.freeSlots() == 0) {
       available.remove(connection);
@@ -210,11 +211,11 @@ public final class GatewayClient implements AutoCloseable {
    * @param allowed asked just before each write. If it says no, that connection is reset instead,
    *     and its requests fail.
    */
-  public void write(BooleanSupplier allowed) {
-    for (Connection connection : unwritten) {
+  public void write(BooleanSupplier allowed) { write(allowed, Connection::flush); }
+
+ private void write(BooleanSupplier allowed, Consumer<Connection> flush) { for (Connection connection : unwritten) {
       if (allowed.getAsBoolean()) {
-        connection.flush();
-        unflushed.add(connection);
+        flush.accept(connection); unflushed.add(connection);
       } else {
         available.remove(connection);
         unflushed.remove(connection);
@@ -225,8 +226,7 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   /** Writes what was sent, and starts to watch for its arrival. */
-  public void flush(BooleanSupplier allowed) {
-    write(allowed);
+  public void flush(BooleanSupplier allowed) { write(allowed, Connection::flushLast);
     for (Connection connection : unflushed) {
       if (connection.poll()) {
         unacknowledged.add(connection);

@@ -252,6 +252,16 @@ final class Http2Connection extends Http2FrameAdapter implements Connection {
     writer.flush();
   }
 
+  /** A PING that is due shares the requests' write, and so their packet. */
+  @Override public void flushLast() {
+    long now = System.nanoTime();
+    if (channel.isActive() && pings.maySend(now)) {
+      writer.announceBuffered();
+      pings.sendIfDue(now, this::ping);
+    }
+    writer.flush();
+  }
+
   private void ping(long number) {
     lastPingAt = System.nanoTime();
     writer.ping(number);

@@ -76,8 +76,7 @@ final class Http2Writer<T> {
   private int unwritten;
 
   /**
-   * @param onWritten hears of each request once, when the socket has all of it that it will ever
-   *     get
+   * @param onWritten hears of each request once, when no later frame can overtake any of it
    */
   Http2Writer(Channel channel, Consumer<T> onWritten) {
     this.channel = channel;
@@ -234,10 +233,10 @@ final class Http2Writer<T> {
   }
 
   /** The channel has closed. */
-  void closed() {
-    List.copyOf(waiting.keySet()).forEach(this::drop);
-    ReferenceCountUtil.release(buffer);
-    buffer = null;
+  void closed() { List.copyOf(waiting.keySet()).forEach(this::drop); ReferenceCountUtil.release(buffer); buffer = null; announceBuffered(); }
+
+  /** Announces now the requests that end in the buffer. Any frame from here on follows them. */
+  void announceBuffered() {
     List<T> requests = complete;
     complete = new ArrayList<>();
     written(requests);

@@ -36,9 +36,11 @@ final class Pings {
     written.add(exchange);
   }
 
-  /** Has the writer send a PING with this number, if one is wanted and allowed. */
+  boolean maySend(long now) { return now - nextAt >= 0 && open.size() < MOST_OPEN; }
+
+/** Has the writer send a PING with this number, if one is wanted and allowed. */
   void sendIfDue(long now, LongConsumer writer) {
-    if (isWanted() && now - nextAt >= 0 && open.size() < MOST_OPEN) {
+    if (isWanted() && maySend(now)) {
       open.add(new Ping(++number, now, written));
       written = new ArrayList<>();
       long spread = quickestTrip == Long.MAX_VALUE ? 0 : quickestTrip / (MOST_OPEN - 1);

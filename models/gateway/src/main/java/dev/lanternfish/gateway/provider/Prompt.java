@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.provider;
 
+import java.util.function.Supplier;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.attachment.Attachment;
 import dev.lanternfish.core.model.Model;
@@ -15,9 +16,24 @@ import java.util.List;
  */
 public interface Prompt {
   /** Reads the reply to one request. It holds no text and never throws. */
-  interface Decoder {
-    Outcome decode(Reply reply);
+  interface Decoder { Outcome decode(Reply reply);
+
+    /** Does the part of that which changes nothing, and which any thread may do. */
+    default Parsed parse(Reply reply) { return new Parsed(() -> decode(reply), List.of()); }
   }
+
+  /** A decoder that does most of its work in {@link #parse}. */
+  interface Parser extends Decoder {
+    @Override Parsed parse(Reply reply);
+
+    @Override default Outcome decode(Reply reply) { return parse(reply).outcome().get(); }
+  }
+
+  /**
+   * @param outcome finishes the decoding, once, on the prompt's own thread
+   * @param pack the values that a chat request of several rows seems to have got, or none
+   */
+  record Parsed(Supplier<Outcome> outcome, List<Result> pack) {}
 
   record Encoded(Post post, Decoder decoder) {}
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.api;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -204,8 +205,18 @@ class ThoughtsTest extends ProviderFixture {
     }
   }
 
-  @Test
-  void aPackedAnswerMayQuoteOnlyItsOwnRowsMarkup() {
+  @ParameterizedTest
+  @ValueSource(strings = {"</b>", "[/url]", "|>", "<|", "<｜a", "｜>", "◁a▷"})
+  void aRowsMarkupIsFoundWhereverItStands(String markup) {
+    for (int before = 0; before < 20; before++) {
+      for (int after = 0; after < 10; after++) {
+        String row = " ".repeat(before) + markup + " ".repeat(after);
+        assertThat(results(declaring(null, SUMMARY), List.of(row), "A " + markup)).containsExactly("A " + markup);
+      }
+    }
+  }
+
+  @Test void aPackedAnswerMayQuoteOnlyItsOwnRowsMarkup() {
     Prompt prompt = declaring(null, SUMMARY);
     List<String> rows = List.of("<b>a</b>", "b");
     assertThat(results(prompt, rows, written(List.of("</b>", "b"), false)))

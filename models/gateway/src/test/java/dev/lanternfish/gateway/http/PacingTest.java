@@ -36,8 +36,7 @@ class PacingTest {
               new Post("", new byte[0], 0),
               proofs.await(),
               () -> {},
-              new HashSet<>(),
-              habits));
+              new HashSet<>(), habits, null));
       pings.sendIfDue(
           now * MILLIS,
           number -> {

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.request;
 
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
@@ -9,9 +11,19 @@ import java.util.Map;
  * The words that each of some answers shares with each of some texts. A word weighs more the fewer
  * texts have it, so an answer scores highest with the text that it is about.
  */
-public final class Overlap {
+public final class WordOverlap {
   private static final int SHORTEST_NUMBER = 3;
-  private static final int FILTER_BITS = 14;
+  private static final int FILTER_BITS = 14; private static final int WORDS_PER_ANSWER = 16; private static final int MULTIPLIER = 16_777_619;
+
+  /** For each byte, its lower case if it can be in a word, and otherwise 0. */
+  private static final byte[] FOLDED = new byte[256];
+
+  static {
+    for (int unit = 0; unit < FOLDED.length; unit++) {
+      FOLDED[unit] = (byte) (unit >= 0x80 ? unit : Character.isLetterOrDigit(unit) ? unit | 0x20 : 0);
+    }
+  }
+
 
   private static final class Word {
     final BitSet inAnswers = new BitSet();
@@ -27,8 +39,8 @@ public final class Overlap {
   private final BitSet withStrayNumbers = new BitSet();
 
   /** All are UTF-8. */
-  public Overlap(List<byte[]> answers, List<byte[]> texts) {
-    Map<Integer, Word> words = new HashMap<>();
+  public WordOverlap(List<byte[]> answers, List<byte[]> texts) {
+    Int2ObjectMap<Word> words = new Int2ObjectOpenHashMap<>(WORDS_PER_ANSWER * answers.size());
     // Most of the texts' words are in no answer, which one bit can tell.
     BitSet filter = new BitSet(1 << FILTER_BITS);
     for (int i = 0; i < answers.size(); i++) {
@@ -101,28 +113,24 @@ public final class Overlap {
 
   /** A word is a run of ASCII letters and digits, or of two characters beyond ASCII. */
   private static void split(byte[] text, WordReader reader) {
-    int hash = 0;
-    int length = 0;
-    int digits = 0;
-    int wideCharacters = 0;
-    for (int i = 0; i <= text.length; i++) {
-      int unit = i < text.length ? text[i] : ' ';
-      boolean digit = unit >= '0' && unit <= '9';
-      boolean letter = unit < 0 || ((unit | 0x20) >= 'a' && (unit | 0x20) <= 'z');
-      // Scripts of three bytes a character mostly have no spaces.
-      boolean wide = (unit & 0xF0) == 0xE0;
-      if (length > 0 && (!(digit || letter) || (wide && wideCharacters == 2))) {
-        reader.read(hash, digits == length && digits >= SHORTEST_NUMBER);
-        hash = 0;
-        length = 0;
-        digits = 0;
-        wideCharacters = 0;
+    for (int at = 0; at < text.length; ) {
+      int start = at;
+      int hash = 0;
+      int bits = 0;
+      int wideCharacters = 0;
+      for (int unit; at < text.length && (unit = FOLDED[text[at] & 0xFF]) != 0; at++) {
+        // Scripts of three bytes a character mostly have no spaces.
+        if ((unit & 0xF0) == 0xE0 && ++wideCharacters > 2) {
+          break;
+        }
+        hash = hash * MULTIPLIER + unit;
+        bits |= unit;
       }
-      if (digit || letter) {
-        hash = hash * 16_777_619 + (unit < 0 ? unit : unit | 0x20);
-        length++;
-        digits += digit ? 1 : 0;
-        wideCharacters += wide ? 1 : 0;
+      if (at == start) {
+        at++;
+      } else {
+        // Only digits lack this bit and those above it.
+        reader.read(hash, (bits & -0x40) == 0 && at - start >= SHORTEST_NUMBER);
       }
     }
   }
