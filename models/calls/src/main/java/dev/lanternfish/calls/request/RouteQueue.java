@@ -33,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class RouteQueue
     implements Source,
-        CallGroup.Listener,
         Replies.Listener,
         Call.Way,
         ProbeTiming.Route,
@@ -62,24 +61,24 @@ final class RouteQueue
 
   private final SharedSite site;
   private final Siblings<RouteQueue> siblings;
-  private final Sender sender;
+  private final RouteRequests requests; private final Sender sender;
   private final RemoteModel remote;
   private final RemoteModel.Habits habits;
-  private final Chain<CallGroup> open = new Chain<>();
-  private final Evidence evidence = new Evidence(0);
+  final Chain<CallGroup> open = new Chain<>();
+  final Evidence evidence = new Evidence(0);
   private final TokenUse tokens;
-  private final Monitor monitor;
-  private final FailureAttribution attribution;
+  final Monitor monitor;
+  final FailureAttribution attribution;
   private final CheckedPacks packs;
-  private final FusedRequests fused;
+  final FusedRequests fused;
   private final Packer packer;
-  private final SightProof sight;
-  private final ProbeTiming<RouteQueue> probeTiming;
-  private final RowChoice<RouteQueue> rows;
-  private final NameCheck names;
-  private final CutCheck cuts;
-  private final Replies replies;
-  private final FlexBackoff flexBackoff = new FlexBackoff();
+  final SightProof sight;
+  final ProbeTiming<RouteQueue> probeTiming;
+  final RowChoice<RouteQueue> rows;
+  final NameCheck names;
+  final CutCheck cuts;
+  final Replies replies;
+  final FlexBackoff flexBackoff = new FlexBackoff();
   private long lastSentAt = Long.MIN_VALUE / 2;
 
   private boolean flexIsOver;
@@ -101,17 +100,17 @@ final class RouteQueue
     this.sender = sender;
     this.remote = remote;
     secondOpinions = new SecondOpinions<>(this, siblings, site, billedFailures);
-    habits = remote.habits(site.callSite());
+    requests = new RouteRequests(this, site, remote); habits = remote.habits(site.callSite());
     tokens = new TokenUse(model, habits);
     monitor = new Monitor(model.gateway(), sender, evidence, this::modelReplied, this::rowsWait);
     attribution =
         new FailureAttribution(
             site.loop(), calls, evidence, monitor, site.failedRows(), site.host()::fail, onChange);
     packs = new CheckedPacks(site, remote);
-    fused = new FusedRequests(site, fusion, model, remote, tokens, this);
+    fused = new FusedRequests(site, fusion, model, remote, tokens, requests);
     packer =
         new Packer(
-            model, remote, tokens, packs, site.account(), sender, site.attachments(), fused, this);
+            model, remote, tokens, packs, site.account(), sender, site.attachments(), fused, requests);
     sight = new SightProof(model, remote, packer, sender, site);
     probes = new Probes(model, remote, packer, site.loop().random());
     names = new NameCheck(model, remote.servedName(model), site.loop());
@@ -286,7 +285,7 @@ final class RouteQueue
       } else {
         open.unlink(group);
         heir.open.add(group);
-        group.passTo(heir, heir.account(), heir.tally());
+        group.passTo(heir.requests, heir.account(), heir.tally());
       }
     }
   }
@@ -429,14 +428,8 @@ final class RouteQueue
     return Math.ceilDiv(backlog() + site.stragglers().due.size(), groupLimit());
   }
 
-  @Override
   public boolean isShutOut(long now) {
     return remote.refusals.isShut(now);
-  }
-
-  @Override
-  public CacheKeys.Key cacheKey(Prompt prompt) {
-    return remote.cacheKeys(prompt.question(), site.loop().random()).take(site.loop().nanos());
   }
 
   @Override
@@ -524,153 +517,8 @@ final class RouteQueue
     site.host().fail(error);
   }
 
-  @Override
-  public void sent(CallGroup group, long now) {
-    // A flex request that takes minutes is no sign of a silent gateway.
-    Silence silence = group.flex ? new Silence() : remote.silence;
-    group.leaves(
-        monitor.breaker.send(), evidence.periodOf(now), site.standing().run.periodOf(now), silence);
-    open.add(group);
-    rows.sent(group, now);
+  /** One of its requests has left. */
+  void sent(long now) {
     lastSentAt = now;
-    if (group.flex) {
-      flexBackoff.sent(now);
-    } else {
-      remote.refusals.sent();
-    }
-    silence.sent(now);
-    attribution.sent(group, now);
-    probeTiming.sent(group, now);
-    names.sent(group);
-    cuts.sent(group);
-    sight.sent(group, now);
-    fused.sent(group, now);
-    for (Call call : group.calls) {
-      site.stragglers().endReplacement(call);
-      site.attachments().release(call);
-      if (call.state == Call.State.SENT) {
-        call.hedges++;
-        site.stragglers().due.remove(call);
-      } else {
-        adopt(call);
-        calls.move(call, Call.State.SENT);
-      }
-      site.noteAsked(call, now);
-    }
-  }
-
-  @Override
-  public boolean holdsBack(CallGroup group, Outcome outcome, long now) {
-    boolean held = names.holdsBack(group, outcome, now) || cuts.holdsBack(group, outcome, now);
-    if (held) {
-      wake();
-    }
-    return held;
-  }
-
-  @Override
-  public void ended(CallGroup group, Outcome unscreened, long now) {
-    Outcome outcome = cuts.screen(group, names.screen(group, unscreened));
-    boolean answered = outcome instanceof Outcome.Answered;
-    if (answered && group.prompt().thinksUnasked()) {
-      tally().thinksUnasked();
-    }
-    if (group.flex) {
-      flexBackoff.replied(outcome);
-    } else if (outcome instanceof Outcome.Throttled) {
-      remote.refusals.refused(now);
-    } else {
-      remote.refusals.taken(group.sentAt);
-    }
-    if (group.provesSight) {
-      sight.replied(group, outcome, now);
-    }
-    // A replacement has no rival to beat, only the time after which it would straggle too.
-    closeOut(
-        group,
-        breaksSilence(group, outcome, now),
-        answered && now - group.sentAt < tally().hedgeAfterNanos());
-    if (group.isInherited() && group.isFused()) {
-      fused.inherited(group, outcome);
-    } else if (group.isInherited()) {
-      Replies.inherited(group, outcome);
-    } else if (group.isFused()) {
-      endFused(group, outcome, now);
-    } else if (group.measuresContext) {
-      cuts.probed(group, outcome, now);
-    } else if (group.provesSight && answered) {
-      // It says nothing of the site's own question, so it is no evidence against a row.
-      monitor.replied(group, now);
-      wake();
-    } else if (group.provesSight) {
-      replies.ended(group, outcome, now);
-    } else {
-      adoptIdle(group);
-      probes.ended(group, outcome);
-      if (outcome instanceof Outcome.Answered results) {
-        billedFailures.observe(group, results);
-        site.attachments().answered(group);
-      }
-      replies.ended(group, outcome, now);
-    }
-  }
-
-  private void endFused(CallGroup group, Outcome outcome, long now) {
-    attribution.requestEnded();
-    if (outcome instanceof Outcome.Answered) {
-      replies.timed(group, now);
-      attribution.replied(group);
-    }
-    fused.ended(group, outcome, monitor, now);
-  }
-
-  /** An error may be the row's doing, so it does too, unless it is a timeout or a rate limit. */
-  private boolean breaksSilence(CallGroup group, Outcome outcome, long now) {
-    return switch (outcome) {
-      case Outcome.Throttled _ -> false;
-      case Outcome.Transient _ -> !monitor.mayHaveTimedOut(group, now);
-      default -> true;
-    };
-  }
-
-  @Override
-  public void lost(CallGroup group, String cause, long now) {
-    closeOut(group, false, false);
-    if (group.isInherited()) {
-      return;
-    }
-    if (group.isFused()) {
-      endFused(group, new Outcome.Transient(cause), now);
-    } else {
-      adoptIdle(group);
-      replies.lost(group, cause, now);
-    }
-  }
-
-  @Override
-  public void aborted(CallGroup group) {
-    closeOut(group, false, false);
-  }
-
-  /** A call that was hedged on another route stays with the one whose request ends last. */
-  private void adoptIdle(CallGroup group) {
-    for (Call call : group.calls) {
-      if (!calls.holds(call) && call.state == Call.State.SENT && call.ownRequests == 0) {
-        adopt(call);
-        calls.move(call, Call.State.SENT);
-      }
-    }
-  }
-
-  private void closeOut(CallGroup group, boolean heard, boolean won) {
-    open.unlink(group);
-    group.silence().ended(group.sentAt, heard);
-    names.closed(group);
-    cuts.closed(group);
-    probeTiming.ended(group);
-    sight.closed(group);
-    if (group.purpose() == SiteTally.Purpose.HEDGE && !group.isInherited()) {
-      tally().hedgeEnded(won);
-    }
   }
 }
