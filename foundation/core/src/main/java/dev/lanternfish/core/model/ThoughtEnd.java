@@ -1,5 +1,6 @@
 package dev.lanternfish.core.model;
 
+import com.google.common.collect.Iterables;
 import java.nio.ByteOrder;
 import java.lang.invoke.VarHandle;
 import java.lang.invoke.MethodHandles;
@@ -193,7 +194,7 @@ public sealed interface ThoughtEnd {
     }
 
     private static List<String> tagsIn(String text) {
-      return mayHaveTags(text) && SIGNS_OF_TAGS.stream().anyMatch(text::contains)
+      return mayHaveTags(text) && Iterables.any(SIGNS_OF_TAGS, text::contains)
           ? TAG.matcher(text).results().map(MatchResult::group).toList()
           : List.of();
     }

@@ -58,7 +58,7 @@ final class BilledFailures {
   }
 
   void observe(CallGroup group, Outcome.Answered answered) {
-    if (answered.results().stream().anyMatch(Result.Value.class::isInstance)) {
+    if (answered.results().getFirst() instanceof Result.Value || answered.results().stream().anyMatch(Result.Value.class::isInstance)) {
       hasAnsweredProbe |= group.isProbe();
       lastRequestWithValue = Math.max(lastRequestWithValue, group.number);
       lastValueAskedAt = Math.max(lastValueAskedAt, group.sentAt);

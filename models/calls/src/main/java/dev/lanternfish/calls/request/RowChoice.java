@@ -80,7 +80,7 @@ final class RowChoice<R extends RowChoice.Route> {
   @Nullable CallGroup next(long now, long heaviest) {
     for (int tries = 0; tries < MOST_SECOND_LOOKS_AT_ONCE; tries++) {
       CallGroup group = nextRows(now, heaviest);
-      if (group == null || group.calls.stream().noneMatch(RowChoice::needsSecondLook)) {
+      if (group == null || !Iterables.any(group.calls, RowChoice::needsSecondLook)) {
         return group;
       }
       for (Call call : group.calls) {
