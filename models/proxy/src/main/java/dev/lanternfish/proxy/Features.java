@@ -52,13 +52,17 @@ final class Features {
   }
 
   /** The distinct slots. Slot 0, which every text has, is the bias. */
-  int[] of(Slice text) { return Arrays.copyOf(slots, find(text)); }
+  int[] of(Slice text) {
+    return Arrays.copyOf(slots, find(text));
+  }
 
- /** The model's scores for those slots, which are not copied. */
- double[] scores(Slice text, LinearModel model) { return model.scores(slots, find(text)); }
+  /** The model's scores for those slots, which are not copied. */
+  double[] scores(Slice text, LinearModel model) {
+    return model.scores(slots, find(text));
+  }
 
- /** Leaves them at the start of {@link #slots}, and returns their number. */
- private int find(Slice text) {
+  /** Leaves them at the start of {@link #slots}, and returns their number. */
+  private int find(Slice text) {
     byte[] bytes = text.byteArray();
     int end = text.byteArrayOffset() + Math.min(text.length(), MOST_BYTES);
     int count = add(0, 0);

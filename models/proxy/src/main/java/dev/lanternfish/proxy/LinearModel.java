@@ -34,10 +34,12 @@ sealed interface LinearModel permits DenseModel, SparseModel {
   int bytes();
 
   /** Only their differences have a meaning. */
-  default double[] scores(int[] slots) { return scores(slots, slots.length); }
+  default double[] scores(int[] slots) {
+    return scores(slots, slots.length);
+  }
 
- /** For the first so many slots. */
- double[] scores(int[] slots, int count);
+  /** For the first so many slots. */
+  double[] scores(int[] slots, int count);
 
   static int winner(double[] scores) {
     int winner = 0;

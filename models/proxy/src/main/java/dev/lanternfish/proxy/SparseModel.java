@@ -112,7 +112,9 @@ final class SparseModel implements LinearModel {
   public double[] scores(int[] slots, int count) {
     int[] sums = new int[labels];
     int squared = 0;
-    for (int next = 0; next < count; next++) { int slot = slots[next]; squared += squares[slot];
+    for (int next = 0; next < count; next++) {
+      int slot = slots[next];
+      squared += squares[slot];
       for (int i = starts[slot], end = starts[slot + 1]; i < end; i++) {
         sums[indexOf(entries[i])] += (byte) entries[i];
       }

@@ -15,13 +15,15 @@ import java.util.stream.Stream;
  * @param limitedSites the ids of the call sites under a LIMIT, whose hedges must fit in its slack
  * @param estimatedCalls the requests expected at the gateways if no answer is stored
  * @param estimatedCallsBySite the same, for each call site
+ * @param estimatedInputs what those requests carry, which is more with packs and embeddings
  */
 public record DistributedPlan(
     List<Fragment> fragments,
     List<CallSite> callSites,
     Set<Integer> limitedSites,
     long estimatedCalls,
-    List<Double> estimatedCallsBySite) {
+    List<Double> estimatedCallsBySite,
+    long estimatedInputs) {
   /** Takes all call sites to be equally busy. */
   public DistributedPlan(
       List<Fragment> fragments,
@@ -33,7 +35,8 @@ public record DistributedPlan(
         callSites,
         limitedSites,
         estimatedCalls,
-        Collections.nCopies(callSites.size(), (double) estimatedCalls / callSites.size()));
+        Collections.nCopies(callSites.size(), (double) estimatedCalls / callSites.size()),
+        estimatedCalls);
   }
 
   /**

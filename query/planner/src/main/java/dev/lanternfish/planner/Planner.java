@@ -219,7 +219,8 @@ public final class Planner {
             sites.stream().map(SiteEstimate::site).toList(),
             limitedSites(rel, readInPart),
             Math.round(sites.stream().mapToDouble(SiteEstimate::requests).sum()),
-            sites.stream().map(SiteEstimate::requests).toList());
+            sites.stream().map(SiteEstimate::requests).toList(),
+            Math.round(sites.stream().mapToDouble(SiteEstimate::calls).sum()));
     return new PlannedQuery(
         plan,
         new PlanText(

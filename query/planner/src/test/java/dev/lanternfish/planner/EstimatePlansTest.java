@@ -15,6 +15,17 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class EstimatePlansTest {
+  /** The inputs decide whether the coordinator keeps every outcome. */
+  @Test
+  void embeddingsCountAsInputsThoughFewRequestsCarryThem() {
+    var plan =
+        Quillfield.plan("SELECT ai_embed(body) FROM tickets LIMIT 100000", false, Long.MAX_VALUE)
+            .plan();
+
+    assertThat(plan.estimatedCalls()).isLessThan(1000);
+    assertThat(plan.estimatedInputs()).isBetween(50_000L, 100_000L);
+  }
+
   @Test
   void theRateOfASampleReachesItsScan() {
     PlannedQuery plan =

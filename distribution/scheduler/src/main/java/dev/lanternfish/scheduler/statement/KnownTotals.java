@@ -24,7 +24,8 @@ final class KnownTotals {
         plan.callSites(),
         plan.limitedSites(),
         plan.estimatedCalls(),
-        plan.estimatedCallsBySite());
+        plan.estimatedCallsBySite(),
+        plan.estimatedInputs());
   }
 
   private static Optional<Fragment> substitute(Fragment fragment, Storage storage) {

@@ -49,7 +49,10 @@ final class ScheduledStatement {
   /** Hedges get half of a LIMIT's slack, but no more than this and an eighth of it. */
   private static final int HEDGE_SLACK = 128;
 
-  /** A coordinator keeps the outcomes of a query that is expected to make at most so many calls. */
+  /**
+   * A coordinator keeps the outcomes of a query that is expected to make at most so many calls.
+   * Each is an input, however many share a request.
+   */
   private static final long MOST_CENTRAL_CALLS = 10_000;
 
   final Scheduler scheduler;
@@ -145,7 +148,7 @@ final class ScheduledStatement {
       boolean few =
           !workload().job()
               && submitter.pieces().isEmpty()
-              && plan.estimatedCalls() <= MOST_CENTRAL_CALLS;
+              && plan.estimatedInputs() <= MOST_CENTRAL_CALLS;
       StatementCalls books = node.calls().open(context, limited ? hedgeSlack : Long.MAX_VALUE, few);
       calls = books;
     }

@@ -93,7 +93,8 @@ class StagedPlansTest {
   @Test
   void aStageCountsInTheProgressByItsCalls() {
     List<Fragment> stages = List.of(limitedCalls(0, true), limitedCalls(1, true));
-    var plan = new DistributedPlan(stages, List.of(), Set.of(), 61_000, List.of(1000.0, 60_000.0));
+    var plan =
+        new DistributedPlan(stages, List.of(), Set.of(), 61_000, List.of(1000.0, 60_000.0), 61_000);
     assertThat(plan.shareOfCalls(stages.getFirst())).isBetween(0.016, 0.017);
   }
 }

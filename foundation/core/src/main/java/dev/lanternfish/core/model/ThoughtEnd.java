@@ -1,21 +1,19 @@
 package dev.lanternfish.core.model;
 
-import com.google.common.collect.Iterables;
-import java.nio.ByteOrder;
-import java.lang.invoke.VarHandle;
-import java.lang.invoke.MethodHandles;
-import com.google.common.collect.ImmutableSet;
-import java.util.ArrayList;
-import static com.google.common.collect.ImmutableSet.toImmutableSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.Iterables;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Where the answer starts in a reply that may begin with the model's thought, as the model's {@code
@@ -135,8 +133,8 @@ public sealed interface ThoughtEnd {
             "<|channel|>final",
             "<unused95>");
 
- /** The one such end that has no bracket. */
- private static final String BARE_END = "assistantfinal";
+    /** The one such end that has no bracket. */
+    private static final String BARE_END = "assistantfinal";
 
     private static final List<String> SIGNS_OF_TAGS =
         List.of("</", "[/", "<|", "|>", "<｜", "｜>", "◁", OPENING);
@@ -211,8 +209,14 @@ public sealed interface ThoughtEnd {
 
     @Override
     public boolean admits(String answer) {
-      if (!mayHaveTags(answer)) { return !answer.contains(BARE_END); }
- return !startsWithThought(answer) && !answer.contains(BARE_END) && KNOWN_ENDS.stream().noneMatch(answer::contains) && tagsIn(answer).stream().allMatch(tag -> tag.equals(OPENING) || requestTags.contains(tag));
+      if (!mayHaveTags(answer)) {
+        return !answer.contains(BARE_END);
+      }
+      return !startsWithThought(answer)
+          && !answer.contains(BARE_END)
+          && KNOWN_ENDS.stream().noneMatch(answer::contains)
+          && tagsIn(answer).stream()
+              .allMatch(tag -> tag.equals(OPENING) || requestTags.contains(tag));
     }
 
     @Override

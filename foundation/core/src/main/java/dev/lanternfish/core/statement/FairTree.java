@@ -108,9 +108,16 @@ final class FairTree<T> {
       return;
     }
     // An only child keeps its place.
- boolean moves = isWaiting && parent.waiting.size() > 1; if (moves) { parent.waiting.remove(this); } parent.virtualTime = Math.max(parent.virtualTime, start);
+    boolean moves = isWaiting && parent.waiting.size() > 1;
+    if (moves) {
+      parent.waiting.remove(this);
+    }
+    parent.virtualTime = Math.max(parent.virtualTime, start);
     start = Math.max(start, parent.virtualTime - MOST_LAG / weight) + seconds / weight;
-    if (moves) { parent.enqueue(this); } parent.charge(seconds);
+    if (moves) {
+      parent.enqueue(this);
+    }
+    parent.charge(seconds);
   }
 
   /** Removes this leaf, and the nodes that held nothing else. */

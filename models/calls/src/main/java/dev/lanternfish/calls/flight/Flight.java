@@ -20,9 +20,7 @@ import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import io.airlift.slice.Slice;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -124,9 +122,11 @@ final class Flight implements Pursuit {
     return lookedUpAt;
   }
 
-  boolean isOver() { return over; }
+  boolean isOver() {
+    return over;
+  }
 
- boolean isSubmitted() {
+  boolean isSubmitted() {
     return submitted;
   }
 
@@ -230,11 +230,17 @@ final class Flight implements Pursuit {
     }
 
     /** The identity's hash would cost each call a call into the JVM. */
- @Override public int hashCode() { return key.hashCode(); }
+    @Override
+    public int hashCode() {
+      return key.hashCode();
+    }
 
- @Override public boolean equals(Object other) { return this == other; }
+    @Override
+    public boolean equals(Object other) {
+      return this == other;
+    }
 
- private Flight flight() {
+    private Flight flight() {
       return Flight.this;
     }
 

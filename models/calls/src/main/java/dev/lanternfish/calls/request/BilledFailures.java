@@ -24,7 +24,11 @@ final class BilledFailures {
     held.add(call);
   }
 
-  void forget(Call call) { if (!held.isEmpty()) { held.remove(call); } }
+  void forget(Call call) {
+    if (!held.isEmpty()) {
+      held.remove(call);
+    }
+  }
 
   boolean holds(Call call) {
     return held.contains(call);
@@ -58,7 +62,8 @@ final class BilledFailures {
   }
 
   void observe(CallGroup group, Outcome.Answered answered) {
-    if (answered.results().getFirst() instanceof Result.Value || answered.results().stream().anyMatch(Result.Value.class::isInstance)) {
+    if (answered.results().getFirst() instanceof Result.Value
+        || answered.results().stream().anyMatch(Result.Value.class::isInstance)) {
       hasAnsweredProbe |= group.isProbe();
       lastRequestWithValue = Math.max(lastRequestWithValue, group.number);
       lastValueAskedAt = Math.max(lastValueAskedAt, group.sentAt);

@@ -1,9 +1,5 @@
 package dev.lanternfish.calls.request;
 
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.gateway.provider.Result;
-import java.util.function.Consumer;
-import java.util.BitSet;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.input.Input;
@@ -12,12 +8,16 @@ import dev.lanternfish.calls.send.TokenLoad;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.calls.wire.Chain;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.attachment.Attachment;
 import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -90,7 +90,8 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
   private Listener listener;
   private CacheKeys.@Nullable Key cacheKey;
   private @Nullable Handle handle;
-  private @Nullable PackScreen screen; private int needed;
+  private @Nullable PackScreen screen;
+  private int needed;
   private boolean inherited;
   private boolean heldBack;
 
@@ -253,14 +254,19 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
     }
   }
 
-  @Override public Consumer<List<Result>> packCheck() {
-  if (check != null && !inherited && !prompt.question().shape().hasFewValues()) {
-    try { PackScreen ahead = new PackScreen(calls); screen = ahead; return ahead::suspects; }
-    catch (SqlException diskFailed) {
-      // The loop tries again, and then fails the statement.
+  @Override
+  public Consumer<List<Result>> packCheck() {
+    if (check != null && !inherited && !prompt.question().shape().hasFewValues()) {
+      try {
+        PackScreen ahead = new PackScreen(calls);
+        screen = ahead;
+        return ahead::suspects;
+      } catch (SqlException diskFailed) {
+        // The loop tries again, and then fails the statement.
+      }
     }
+    return _ -> {};
   }
-  return _ -> {}; }
 
   /** The rows of a pack of prose whose values seem to be about another's text. */
   BitSet suspects(List<Result> values) {
@@ -269,7 +275,8 @@ final class CallGroup extends Chain.Element<CallGroup> implements Request, Call.
     return ready.suspects(values);
   }
 
-  @Override public void ended(Outcome outcome, long now) {
+  @Override
+  public void ended(Outcome outcome, long now) {
     handle = null;
     if (cacheKey != null && outcome instanceof Outcome.Answered) {
       cacheKey.answered();

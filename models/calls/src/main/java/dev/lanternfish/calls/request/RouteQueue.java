@@ -18,7 +18,6 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.attachment.Medium;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
-import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.List;
@@ -61,7 +60,8 @@ final class RouteQueue
 
   private final SharedSite site;
   private final Siblings<RouteQueue> siblings;
-  private final RouteRequests requests; private final Sender sender;
+  private final RouteRequests requests;
+  private final Sender sender;
   private final RemoteModel remote;
   private final RemoteModel.Habits habits;
   final Chain<CallGroup> open = new Chain<>();
@@ -100,7 +100,8 @@ final class RouteQueue
     this.sender = sender;
     this.remote = remote;
     secondOpinions = new SecondOpinions<>(this, siblings, site, billedFailures);
-    requests = new RouteRequests(this, site, remote); habits = remote.habits(site.callSite());
+    requests = new RouteRequests(this, site, remote);
+    habits = remote.habits(site.callSite());
     tokens = new TokenUse(model, habits);
     monitor = new Monitor(model.gateway(), sender, evidence, this::modelReplied, this::rowsWait);
     attribution =
@@ -110,7 +111,15 @@ final class RouteQueue
     fused = new FusedRequests(site, fusion, model, remote, tokens, requests);
     packer =
         new Packer(
-            model, remote, tokens, packs, site.account(), sender, site.attachments(), fused, requests);
+            model,
+            remote,
+            tokens,
+            packs,
+            site.account(),
+            sender,
+            site.attachments(),
+            fused,
+            requests);
     sight = new SightProof(model, remote, packer, sender, site);
     probes = new Probes(model, remote, packer, site.loop().random());
     names = new NameCheck(model, remote.servedName(model), site.loop());

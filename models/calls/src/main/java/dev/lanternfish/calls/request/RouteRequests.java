@@ -1,31 +1,8 @@
 package dev.lanternfish.calls.request;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
-import com.google.common.collect.ImmutableList;
-import com.google.common.collect.Iterables;
-import dev.lanternfish.calls.send.Request;
-import dev.lanternfish.calls.send.Sender;
-import dev.lanternfish.calls.send.Source;
-import dev.lanternfish.calls.send.TokenLoad;
-import dev.lanternfish.calls.spending.Account;
-import dev.lanternfish.calls.spending.Bottleneck;
-import dev.lanternfish.calls.spending.Health;
-import dev.lanternfish.calls.spending.QuotaUse;
 import dev.lanternfish.calls.spending.SiteTally;
-import dev.lanternfish.calls.wire.Chain;
-import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.attachment.Medium;
-import dev.lanternfish.core.model.Model;
-import dev.lanternfish.core.model.Question;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
-import dev.lanternfish.gateway.provider.Result;
-import java.util.List;
-import java.util.Objects;
-import java.util.function.Function;
-import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /** Tells the parts of a {@link RouteQueue} of each request that leaves, and of how it ends. */
 final class RouteRequests implements CallGroup.Listener {
@@ -54,7 +31,10 @@ final class RouteRequests implements CallGroup.Listener {
     // A flex request that takes minutes is no sign of a silent gateway.
     Silence silence = group.flex ? new Silence() : remote.silence;
     group.leaves(
-        route.monitor.breaker.send(), route.evidence.periodOf(now), site.standing().run.periodOf(now), silence);
+        route.monitor.breaker.send(),
+        route.evidence.periodOf(now),
+        site.standing().run.periodOf(now),
+        silence);
     route.open.add(group);
     route.rows.sent(group, now);
     route.sent(now);
@@ -86,7 +66,8 @@ final class RouteRequests implements CallGroup.Listener {
 
   @Override
   public boolean holdsBack(CallGroup group, Outcome outcome, long now) {
-    boolean held = route.names.holdsBack(group, outcome, now) || route.cuts.holdsBack(group, outcome, now);
+    boolean held =
+        route.names.holdsBack(group, outcome, now) || route.cuts.holdsBack(group, outcome, now);
     if (held) {
       route.wake();
     }

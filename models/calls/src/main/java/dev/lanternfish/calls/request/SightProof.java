@@ -131,7 +131,11 @@ final class SightProof {
   }
 
   /** The request is over, with or without a reply. */
-  void closed(CallGroup group) { if (group.provesSight) { open.remove(group); } }
+  void closed(CallGroup group) {
+    if (group.provesSight) {
+      open.remove(group);
+    }
+  }
 
   /** Call it before {@link #closed}. */
   void replied(CallGroup probe, Outcome outcome, long now) {

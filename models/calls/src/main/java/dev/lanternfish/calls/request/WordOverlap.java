@@ -1,11 +1,9 @@
 package dev.lanternfish.calls.request;
 
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.ints.Int2ObjectMap;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.BitSet;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The words that each of some answers shares with each of some texts. A word weighs more the fewer
@@ -13,17 +11,19 @@ import java.util.Map;
  */
 public final class WordOverlap {
   private static final int SHORTEST_NUMBER = 3;
-  private static final int FILTER_BITS = 14; private static final int WORDS_PER_ANSWER = 16; private static final int MULTIPLIER = 16_777_619;
+  private static final int FILTER_BITS = 14;
+  private static final int WORDS_PER_ANSWER = 16;
+  private static final int MULTIPLIER = 16_777_619;
 
   /** For each byte, its lower case if it can be in a word, and otherwise 0. */
   private static final byte[] FOLDED = new byte[256];
 
   static {
     for (int unit = 0; unit < FOLDED.length; unit++) {
-      FOLDED[unit] = (byte) (unit >= 0x80 ? unit : Character.isLetterOrDigit(unit) ? unit | 0x20 : 0);
+      FOLDED[unit] =
+          (byte) (unit >= 0x80 ? unit : Character.isLetterOrDigit(unit) ? unit | 0x20 : 0);
     }
   }
-
 
   private static final class Word {
     final BitSet inAnswers = new BitSet();

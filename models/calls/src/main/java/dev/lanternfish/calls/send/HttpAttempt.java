@@ -1,8 +1,5 @@
 package dev.lanternfish.calls.send;
 
-import dev.lanternfish.gateway.provider.Result;
-import java.util.function.Consumer;
-import java.util.List;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lanternfish.calls.spending.Account;
@@ -17,8 +14,11 @@ import dev.lanternfish.gateway.http.Post;
 import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.time.Duration;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP request. However it ends, its permit is returned and it is billed once. */
@@ -61,10 +61,11 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
   private @Nullable Account sponsor;
 
   private Runnable hangUp = () -> {};
-  /** Null unless another thread has parsed its reply. */
- private Prompt.@Nullable Parsed parsed;
 
- private boolean arrived;
+  /** Null unless another thread has parsed its reply. */
+  private Prompt.@Nullable Parsed parsed;
+
+  private boolean arrived;
 
   /** Whether this node may have ended it, so that the gateway has yet to hear of that. */
   private boolean hungUp;
@@ -138,10 +139,21 @@ final class HttpAttempt implements Exchange.Listener, Request.Handle {
     }
   }
 
-  @Override public Runnable readingOf(Reply reply) { Consumer<List<Result>> check = request.packCheck();
-   return () -> { Prompt.Parsed read = decoder.parse(reply); check.accept(read.pack()); parsed = read; }; }
+  @Override
+  public Runnable readingOf(Reply reply) {
+    Consumer<List<Result>> check = request.packCheck();
+    return () -> {
+      Prompt.Parsed read = decoder.parse(reply);
+      check.accept(read.pack());
+      parsed = read;
+    };
+  }
 
- @Override public void replied(Reply reply) { unanswered = false; Outcome outcome = parsed == null ? decoder.decode(reply) : parsed.outcome().get(); parsed = null;
+  @Override
+  public void replied(Reply reply) {
+    unanswered = false;
+    Outcome outcome = parsed == null ? decoder.decode(reply) : parsed.outcome().get();
+    parsed = null;
     long now = observer.nanos();
     TokenUsage usage = request.load().plausible(outcome.usage());
     // A success that cannot be read may have filled its cap.

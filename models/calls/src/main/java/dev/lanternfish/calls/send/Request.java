@@ -1,12 +1,12 @@
 package dev.lanternfish.calls.send;
 
-import dev.lanternfish.gateway.provider.Result;
-import java.util.function.Consumer;
-import java.util.List;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
+import dev.lanternfish.gateway.provider.Result;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** What a source would send now. It is only a proposal until {@link #sent}. */
 public interface Request {

@@ -1,7 +1,7 @@
 package dev.lanternfish.gateway.api;
 
-import static java.util.Objects.requireNonNullElse;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
@@ -54,7 +54,8 @@ final class ChatAnswers {
 
   /** A pack's values if the content is their JSON and nothing else, or else none. Any thread. */
   List<Result> unpackIfBare(String content, List<ThoughtEnd> thoughtEnds) {
-    return requireNonNullElse(unpack(Bodies.parse(content.getBytes(UTF_8)), thoughtEnds), List.of());
+    return requireNonNullElse(
+        unpack(Bodies.parse(content.getBytes(UTF_8)), thoughtEnds), List.of());
   }
 
   /**
@@ -71,7 +72,11 @@ final class ChatAnswers {
     List<Result> results;
     if (rows == 1) {
       results = List.of(failure == null ? single(completion.content(), prose) : failure);
-    } else if (failure == null) { results = pack.isEmpty() ? unpack(json(completion.content()), thoughtEnds) : pack; } else { results = null; }
+    } else if (failure == null) {
+      results = pack.isEmpty() ? unpack(json(completion.content()), thoughtEnds) : pack;
+    } else {
+      results = null;
+    }
     if (completion.ending() == Completion.Ending.UNKNOWN
         && (results == null || results.getFirst() instanceof Result.Failure)) {
       return new Outcome.Unusable(UNKNOWN_ENDING, false, completion.usage());

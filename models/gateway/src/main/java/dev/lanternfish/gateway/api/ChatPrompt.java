@@ -178,8 +178,12 @@ final class ChatPrompt implements Prompt {
     byte[] field = (",\"prompt_cache_key\":\"" + cacheKey + "\"}").getBytes(US_ASCII);
     byte[] body = Arrays.copyOf(post.body(), post.body().length - 1 + field.length);
     System.arraycopy(field, 0, body, body.length - field.length, field.length);
-    Parser parser = reply -> { Parsed usual = plain.decoder().parse(reply); return new Parsed(() -> decodeWithKey(reply, usual), usual.pack()); };
- return new Encoded(post.withBody(body), parser);
+    Parser parser =
+        reply -> {
+          Parsed usual = plain.decoder().parse(reply);
+          return new Parsed(() -> decodeWithKey(reply, usual), usual.pack());
+        };
+    return new Encoded(post.withBody(body), parser);
   }
 
   /**
@@ -323,7 +327,10 @@ final class ChatPrompt implements Prompt {
       rows = texts.size();
       thoughtEnd = ThoughtEnd.of(model, question, texts);
       thoughtEndOfRows =
-          rows > 1 && shape instanceof AnswerShape.Text && !thoughtEnd.equals(ThoughtEnd.of(model, question, List.of())) ? texts.stream().map(text -> ThoughtEnd.of(model, question, List.of(text))).toList()
+          rows > 1
+                  && shape instanceof AnswerShape.Text
+                  && !thoughtEnd.equals(ThoughtEnd.of(model, question, List.of()))
+              ? texts.stream().map(text -> ThoughtEnd.of(model, question, List.of(text))).toList()
               : Collections.nCopies(rows, thoughtEnd);
       this.tier = tier;
       cap = request.cap();
@@ -337,11 +344,16 @@ final class ChatPrompt implements Prompt {
     }
 
     @Override
-    public Parsed parse(Reply reply) { Completion written = reply.status() == 200 ? api.read(reply.body(), inputTokens) : null;
-   List<Result> pack = written == null || rows == 1 ? List.of() : answers.unpackIfBare(written.content(), thoughtEndOfRows);
-   return new Parsed(() -> judge(reply, written, pack), pack); }
+    public Parsed parse(Reply reply) {
+      Completion written = reply.status() == 200 ? api.read(reply.body(), inputTokens) : null;
+      List<Result> pack =
+          written == null || rows == 1
+              ? List.of()
+              : answers.unpackIfBare(written.content(), thoughtEndOfRows);
+      return new Parsed(() -> judge(reply, written, pack), pack);
+    }
 
-   private Outcome judge(Reply reply, @Nullable Completion written, List<Result> pack) {
+    private Outcome judge(Reply reply, @Nullable Completion written, List<Result> pack) {
       if (written == null) {
         return refused(new Refusal(model, reply, inputTokens));
       }
@@ -357,7 +369,8 @@ final class ChatPrompt implements Prompt {
         schemaRefusalsToIgnore = REFUSALS_OF_A_WORKING_SCHEMA;
       }
       Completion completion =
-          written.cleaned(thoughtEnd, content -> !pack.isEmpty() || answers.isWhole(content, rows), cap, tier);
+          written.cleaned(
+              thoughtEnd, content -> !pack.isEmpty() || answers.isWhole(content, rows), cap, tier);
       dialect.reportsCacheWrites |= completion.usage().cacheWriteTokens() > 0;
       if (completion.ranOutReasoning() && !roomToReason) {
         dialect.reasons = true;

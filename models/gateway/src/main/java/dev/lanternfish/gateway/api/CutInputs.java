@@ -28,8 +28,6 @@ record CutInputs(boolean isChat, long leastTokens) {
   /** A word takes a token or more, but for a few pairs that some tokenizers join. */
   private static final double LEAST_TOKENS_PER_WORD = 0.75;
 
-  
-
   /** The instruction is not counted, since a server may leave out what it has cached. */
   static CutInputs ofChat(Model model, List<byte[]> texts) {
     return of(model, true, texts);
@@ -71,7 +69,7 @@ record CutInputs(boolean isChat, long leastTokens) {
     long least = bytes / MOST_BYTES_PER_TOKEN;
     if (least > smallestContext(isChat)) {
       // Bytes alone would not do, since one token can hold a whole line of spaces or dashes.
- long words = texts.stream().mapToLong(WordCount::of).sum();
+      long words = texts.stream().mapToLong(WordCount::of).sum();
       least = Math.min(least, (long) (words * LEAST_TOKENS_PER_WORD));
     }
     return new CutInputs(isChat, least);

@@ -1,6 +1,5 @@
 package dev.lanternfish.gateway.api;
 
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.model.Tier;
@@ -10,6 +9,7 @@ import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Writes embeddings requests. */
 record EmbeddingPrompt(Model model, Question question, VectorCoding coding) implements Prompt {
@@ -71,12 +71,22 @@ record EmbeddingPrompt(Model model, Question question, VectorCoding coding) impl
     long tokens = inputTokens(rows, texts.stream().mapToLong(text -> text.length).sum());
     int replyBytes = Math.clamp((rows + 1L) * REPLY_BYTES_PER_ROW, 0, MAX_REPLY_BYTES);
     CutInputs cut = CutInputs.ofEmbeddings(model, texts);
-    Parser parser = reply -> { Vectors.Read read = reply.status() == 200 ? Vectors.read(reply.body(), rows, tokens) : null;
-   return new Parsed(() -> judge(reply, read, tokens, cut, base64, tier), List.of()); };
-   return new Encoded(new Post("embeddings", body, replyBytes), parser);
+    Parser parser =
+        reply -> {
+          Vectors.Read read =
+              reply.status() == 200 ? Vectors.read(reply.body(), rows, tokens) : null;
+          return new Parsed(() -> judge(reply, read, tokens, cut, base64, tier), List.of());
+        };
+    return new Encoded(new Post("embeddings", body, replyBytes), parser);
   }
 
-  private Outcome judge(Reply reply, Vectors.@Nullable Read read, long tokens, CutInputs cut, boolean base64, Tier tier) {
+  private Outcome judge(
+      Reply reply,
+      Vectors.@Nullable Read read,
+      long tokens,
+      CutInputs cut,
+      boolean base64,
+      Tier tier) {
     if (read == null) {
       Refusal refusal = new Refusal(model, reply, tokens);
       return base64 && refusal.isAboutEncoding() ? askPlainly(refusal.usage()) : refusal.outcome();

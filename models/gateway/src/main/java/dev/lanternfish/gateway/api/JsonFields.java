@@ -1,8 +1,7 @@
 package dev.lanternfish.gateway.api;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import com.google.common.collect.ObjectArrays;
-import java.util.Arrays;
+
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -12,7 +11,9 @@ import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import com.google.common.base.Splitter;
+import com.google.common.collect.ObjectArrays;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -36,16 +37,25 @@ final class JsonFields {
 
     private record Member(byte[] name, Field field) {}
 
-    private Field(int slot) { this.slot = slot; }
+    private Field(int slot) {
+      this.slot = slot;
+    }
 
-    boolean isLeaf() { return listed.length == 0 && firstElement == null; }
+    boolean isLeaf() {
+      return listed.length == 0 && firstElement == null;
+    }
 
-    @Nullable Field firstElement() { return firstElement; }
+    @Nullable Field firstElement() {
+      return firstElement;
+    }
 
     /** The chosen member whose name is in that range, if any. */
     @Nullable Field member(byte[] document, int from, int to) {
       for (Member member : listed) {
-        if (member.name.length == to - from && Arrays.equals(member.name, 0, to - from, document, from, to)) { return member.field; }
+        if (member.name.length == to - from
+            && Arrays.equals(member.name, 0, to - from, document, from, to)) {
+          return member.field;
+        }
       }
       return null;
     }
@@ -70,11 +80,15 @@ final class JsonFields {
       return bySlot[field.slot] instanceof JsonNode value ? value : MissingNode.getInstance();
     }
 
-    boolean has(Field field) { return bySlot[field.slot] != null; }
+    boolean has(Field field) {
+      return bySlot[field.slot] != null;
+    }
 
- void set(Field field, JsonNode value) { bySlot[field.slot] = value; }
+    void set(Field field, JsonNode value) {
+      bySlot[field.slot] = value;
+    }
 
- private void clear(@Nullable Field field) {
+    private void clear(@Nullable Field field) {
       if (field != null && bySlot[field.slot] != null) {
         bySlot[field.slot] = null;
         field.members.values().forEach(this::clear);
@@ -96,7 +110,8 @@ final class JsonFields {
         field.firstElement = field.firstElement == null ? new Field(slots++) : field.firstElement;
         field = field.firstElement;
       } else {
-        Field parent = field; field = field.members.computeIfAbsent(name.intern(), _ -> parent.addMember(name, slots++));
+        Field parent = field;
+        field = field.members.computeIfAbsent(name.intern(), _ -> parent.addMember(name, slots++));
       }
     }
     return field;
@@ -107,10 +122,13 @@ final class JsonFields {
   }
 
   /** All are missing unless the bytes are one JSON value. */
-  Values read(byte[] document) { Values values = none(); return PlainJson.tryRead(document, root, values) ? values : parse(document); }
+  Values read(byte[] document) {
+    Values values = none();
+    return PlainJson.tryRead(document, root, values) ? values : parse(document);
+  }
 
- /** The same, by Jackson alone. */
- Values parse(byte[] document) {
+  /** The same, by Jackson alone. */
+  Values parse(byte[] document) {
     try (JsonParser json = Bodies.JSON.createParser(document)) {
       json.nextToken();
       Values values = read(json);

@@ -47,8 +47,10 @@ interface Connection {
 
   void flush();
 
- /** The same for the last write of a burst. */
- default void flushLast() { flush(); }
+  /** The same for the last write of a burst. */
+  default void flushLast() {
+    flush();
+  }
 
   /** Looks for arrivals that no event announces, and says whether it must be polled again. */
   boolean poll();

@@ -17,7 +17,9 @@ public final class Exchange {
     void replied(Reply reply);
 
     /** Work on a successful reply that another thread may do, before this one hears of it. */
-    default Runnable readingOf(Reply reply) { return () -> {}; }
+    default Runnable readingOf(Reply reply) {
+      return () -> {};
+    }
 
     void failed(String cause);
 
@@ -40,14 +42,15 @@ public final class Exchange {
   private final Listener listener;
   private final Runnable onArrival;
   private final Set<Exchange> open;
-  private final Habits habits; private final ReplyReaders readers;
+  private final Habits habits;
+  private final ReplyReaders readers;
   private Runnable hangUp = () -> {};
   private @Nullable String timedOut;
   private boolean arrived;
   private boolean wanted = true;
 
- /** Whether its reply has come, and is with the readers. */
- private boolean beingRead;
+  /** Whether its reply has come, and is with the readers. */
+  private boolean beingRead;
 
   /** {@code open} holds the exchange until it ends. */
   Exchange(
@@ -56,7 +59,9 @@ public final class Exchange {
       Listener listener,
       Runnable onArrival,
       Set<Exchange> open,
-      Habits habits, ReplyReaders readers) { this.readers = readers;
+      Habits habits,
+      ReplyReaders readers) {
+    this.readers = readers;
     this.target = target;
     this.onArrival = onArrival;
     maxReplyBytes = post.maxReplyBytes();
@@ -102,14 +107,25 @@ public final class Exchange {
     arrive();
     if (target.onStatus.excuses(reply.status())) {
       turnAway();
-    } else if (reply.status() == 200 && wanted && timedOut == null && open.contains(this) && readers.wants(reply.body().length)) {
+    } else if (reply.status() == 200
+        && wanted
+        && timedOut == null
+        && open.contains(this)
+        && readers.wants(reply.body().length)) {
       beingRead = true;
       // Its connection may carry another request by then.
       hangUp = () -> {};
       readers.add(reply.body().length, listener.readingOf(reply), () -> deliver(reply));
-    } else { deliver(reply); } }
+    } else {
+      deliver(reply);
+    }
+  }
 
-  private void deliver(Reply reply) { if (end()) { listener.replied(reply); } }
+  private void deliver(Reply reply) {
+    if (end()) {
+      listener.replied(reply);
+    }
+  }
 
   void fail(String cause) {
     if (open.contains(this)) {
@@ -123,7 +139,10 @@ public final class Exchange {
 
   /** It fails once the connection has hung up, since until then it takes one of the slots. */
   void timeOut(String cause) {
-    if (!beingRead) { timedOut = cause; hangUp(); }
+    if (!beingRead) {
+      timedOut = cause;
+      hangUp();
+    }
   }
 
   void lose(String cause) {

@@ -1,6 +1,5 @@
 package dev.lanternfish.gateway.http;
 
-import java.util.function.Consumer;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Throwables;
@@ -22,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ScheduledFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,7 +59,8 @@ public final class GatewayClient implements AutoCloseable {
   private final EventLoop loop;
   private final Connector connector;
   private final Habits habits;
-  private final ReplyReaders readers; private final ReplyRoom room = new ReplyRoom();
+  private final ReplyReaders readers;
+  private final ReplyRoom room = new ReplyRoom();
   private final Reconnects reconnects = new Reconnects();
   private final FailureRuns failures = new FailureRuns();
   private final Duration timeout;
@@ -109,7 +110,8 @@ public final class GatewayClient implements AutoCloseable {
       Runnable onReady) {
     habits = new Habits(gateway.name());
     this.loop = transport.group().next();
-    readers = new ReplyReaders(loop, ReplyReaders.SHARED); this.timeout = gateway.timeout();
+    readers = new ReplyReaders(loop, ReplyReaders.SHARED);
+    this.timeout = gateway.timeout();
     this.deliveryTimeout = deliveryTimeout;
     this.onReady = onReady;
     connector = new Connector(transport, gateway, environment, deliveryTimeout, new Pool());
@@ -211,11 +213,15 @@ public final class GatewayClient implements AutoCloseable {
    * @param allowed asked just before each write. If it says no, that connection is reset instead,
    *     and its requests fail.
    */
-  public void write(BooleanSupplier allowed) { write(allowed, Connection::flush); }
+  public void write(BooleanSupplier allowed) {
+    write(allowed, Connection::flush);
+  }
 
- private void write(BooleanSupplier allowed, Consumer<Connection> flush) { for (Connection connection : unwritten) {
+  private void write(BooleanSupplier allowed, Consumer<Connection> flush) {
+    for (Connection connection : unwritten) {
       if (allowed.getAsBoolean()) {
-        flush.accept(connection); unflushed.add(connection);
+        flush.accept(connection);
+        unflushed.add(connection);
       } else {
         available.remove(connection);
         unflushed.remove(connection);
@@ -226,7 +232,8 @@ public final class GatewayClient implements AutoCloseable {
   }
 
   /** Writes what was sent, and starts to watch for its arrival. */
-  public void flush(BooleanSupplier allowed) { write(allowed, Connection::flushLast);
+  public void flush(BooleanSupplier allowed) {
+    write(allowed, Connection::flushLast);
     for (Connection connection : unflushed) {
       if (connection.poll()) {
         unacknowledged.add(connection);

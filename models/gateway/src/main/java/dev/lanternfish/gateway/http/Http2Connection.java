@@ -253,7 +253,8 @@ final class Http2Connection extends Http2FrameAdapter implements Connection {
   }
 
   /** A PING that is due shares the requests' write, and so their packet. */
-  @Override public void flushLast() {
+  @Override
+  public void flushLast() {
     long now = System.nanoTime();
     if (channel.isActive() && pings.maySend(now)) {
       writer.announceBuffered();

@@ -233,7 +233,12 @@ final class Http2Writer<T> {
   }
 
   /** The channel has closed. */
-  void closed() { List.copyOf(waiting.keySet()).forEach(this::drop); ReferenceCountUtil.release(buffer); buffer = null; announceBuffered(); }
+  void closed() {
+    List.copyOf(waiting.keySet()).forEach(this::drop);
+    ReferenceCountUtil.release(buffer);
+    buffer = null;
+    announceBuffered();
+  }
 
   /** Announces now the requests that end in the buffer. Any frame from here on follows them. */
   void announceBuffered() {

@@ -36,9 +36,11 @@ final class Pings {
     written.add(exchange);
   }
 
-  boolean maySend(long now) { return now - nextAt >= 0 && open.size() < MOST_OPEN; }
+  boolean maySend(long now) {
+    return now - nextAt >= 0 && open.size() < MOST_OPEN;
+  }
 
-/** Has the writer send a PING with this number, if one is wanted and allowed. */
+  /** Has the writer send a PING with this number, if one is wanted and allowed. */
   void sendIfDue(long now, LongConsumer writer) {
     if (isWanted() && maySend(now)) {
       open.add(new Ping(++number, now, written));

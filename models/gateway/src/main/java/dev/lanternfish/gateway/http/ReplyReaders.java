@@ -1,6 +1,7 @@
 package dev.lanternfish.gateway.http;
 
 import static java.util.Objects.requireNonNull;
+
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import io.netty.channel.EventLoop;
 import java.util.ArrayList;
@@ -14,8 +15,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has a busy loop's replies parsed and checked on other threads, a page of them at a time. A loop
- * that keeps up finds only a few replies in each turn, and reads those itself, since waking a thread
- * would cost more. It lives on the loop.
+ * that keeps up finds only a few replies in each turn, and reads those itself, since waking a
+ * thread would cost more. It lives on the loop.
  */
 final class ReplyReaders {
   /** The replies of a turn that the loop reads itself. */
@@ -27,9 +28,9 @@ final class ReplyReaders {
   private static final long MOST_AWAY_BYTES = 8 << 20;
 
   /** The same, since a pack's reading holds its texts too. */
- private static final int MOST_AWAY_REPLIES = 512;
+  private static final int MOST_AWAY_REPLIES = 512;
 
- private static final int CORES_PER_THREAD = 3;
+  private static final int CORES_PER_THREAD = 3;
   private static final int MOST_THREADS = 4;
 
   /** Null on a machine that has no core to spare. */
@@ -43,7 +44,8 @@ final class ReplyReaders {
   private List<Reading> page = new ArrayList<>();
   private long pageBytes;
   private long turnBytes;
-  private long awayBytes; private int awayReplies;
+  private long awayBytes;
+  private int awayReplies;
 
   ReplyReaders(EventLoop loop, @Nullable Executor threads) {
     this.loop = loop;
@@ -87,7 +89,8 @@ final class ReplyReaders {
   void add(int bytes, Runnable work, Runnable done) {
     page.add(new Reading(work, done));
     pageBytes += bytes;
-    awayBytes += bytes; awayReplies++;
+    awayBytes += bytes;
+    awayReplies++;
     if (pageBytes >= PAGE_BYTES) {
       send();
     }
@@ -120,7 +123,8 @@ final class ReplyReaders {
 
   /** Each is a task of its own, so that one that throws loses no other. */
   private void returned(List<Reading> readings, long bytes) {
-    awayBytes -= bytes; awayReplies -= readings.size();
+    awayBytes -= bytes;
+    awayReplies -= readings.size();
     readings.forEach(reading -> onLoop(reading.done()));
   }
 

@@ -1,6 +1,5 @@
 package dev.lanternfish.gateway.provider;
 
-import java.util.function.Supplier;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.attachment.Attachment;
 import dev.lanternfish.core.model.Model;
@@ -9,6 +8,7 @@ import dev.lanternfish.core.model.Tier;
 import dev.lanternfish.gateway.http.Post;
 import dev.lanternfish.gateway.http.Reply;
 import java.util.List;
+import java.util.function.Supplier;
 
 /**
  * All of a request but the rows' texts. Several rows make a batch of embeddings or a packed chat
@@ -16,17 +16,24 @@ import java.util.List;
  */
 public interface Prompt {
   /** Reads the reply to one request. It holds no text and never throws. */
-  interface Decoder { Outcome decode(Reply reply);
+  interface Decoder {
+    Outcome decode(Reply reply);
 
     /** Does the part of that which changes nothing, and which any thread may do. */
-    default Parsed parse(Reply reply) { return new Parsed(() -> decode(reply), List.of()); }
+    default Parsed parse(Reply reply) {
+      return new Parsed(() -> decode(reply), List.of());
+    }
   }
 
   /** A decoder that does most of its work in {@link #parse}. */
   interface Parser extends Decoder {
-    @Override Parsed parse(Reply reply);
+    @Override
+    Parsed parse(Reply reply);
 
-    @Override default Outcome decode(Reply reply) { return parse(reply).outcome().get(); }
+    @Override
+    default Outcome decode(Reply reply) {
+      return parse(reply).outcome().get();
+    }
   }
 
   /**

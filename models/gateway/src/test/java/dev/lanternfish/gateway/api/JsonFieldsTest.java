@@ -1,9 +1,9 @@
 package dev.lanternfish.gateway.api;
 
-import static org.assertj.core.api.Assertions.fail;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
@@ -43,22 +43,35 @@ class JsonFieldsTest {
   @Test
   void theScannerReadsWhatJacksonDoesOrLeavesItToJackson() {
     var reader = new JsonFields();
-    List<JsonFields.Field> fields = Stream.of("a", "b", "b.a", "b.b.c", "c.0", "c.0.a", "c.0.b.0", "d").map(reader::add).toList();
-    List<String> pieces = List.of(" ", "\t\n", "\\", "\\\"", "\\/", "\\u0061", "\\ud83d", "\\u12", "\"", "0", "9", "-", ".", "e", "E+", ",", ":", "[", "]", "{", "}", "\0", "語", "😀", "x");
+    List<JsonFields.Field> fields =
+        Stream.of("a", "b", "b.a", "b.b.c", "c.0", "c.0.a", "c.0.b.0", "d")
+            .map(reader::add)
+            .toList();
+    List<String> pieces =
+        List.of(
+            " ", "\t\n", "\\", "\\\"", "\\/", "\\u0061", "\\ud83d", "\\u12", "\"", "0", "9", "-",
+            ".", "e", "E+", ",", ":", "[", "]", "{", "}", "\0", "語", "😀", "x");
     int read = 0;
     for (int trial = 0; trial < 100_000; trial++) {
-      var text = new StringBuilder("{\"a\":%s,\"b\":%s,\"c\":%s,\"e\":%s}".formatted(anyValue(0), anyValue(2), anyValue(2), anyValue(1)));
+      var text =
+          new StringBuilder(
+              "{\"a\":%s,\"b\":%s,\"c\":%s,\"e\":%s}"
+                  .formatted(anyValue(0), anyValue(2), anyValue(2), anyValue(1)));
       for (int changes = random.nextInt(3); changes > 0; changes--) {
         int at = random.nextInt(text.length() + 1);
         text.replace(at, at + random.nextInt(2), pieces.get(random.nextInt(pieces.size())));
       }
       byte[] document = text.toString().getBytes(UTF_8);
-      if (trial % 10 == 0) { document[random.nextInt(document.length)] = (byte) random.nextInt(); }
+      if (trial % 10 == 0) {
+        document[random.nextInt(document.length)] = (byte) random.nextInt();
+      }
       JsonFields.Values expected = reader.parse(document);
       JsonFields.Values values = reader.read(document);
       for (JsonFields.Field field : fields) {
         if (!values.get(field).equals(expected.get(field))) {
-          fail("%s gave %s, not %s", new String(document, UTF_8), values.get(field), expected.get(field));
+          fail(
+              "%s gave %s, not %s",
+              new String(document, UTF_8), values.get(field), expected.get(field));
         }
       }
       read += expected.get(fields.getFirst()).isMissingNode() ? 0 : 1;

@@ -1,6 +1,5 @@
 package dev.lanternfish.gateway.api;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -24,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A reply gives exactly its answer, or an error. */
 class ThoughtsTest extends ProviderFixture {
@@ -211,12 +211,14 @@ class ThoughtsTest extends ProviderFixture {
     for (int before = 0; before < 20; before++) {
       for (int after = 0; after < 10; after++) {
         String row = " ".repeat(before) + markup + " ".repeat(after);
-        assertThat(results(declaring(null, SUMMARY), List.of(row), "A " + markup)).containsExactly("A " + markup);
+        assertThat(results(declaring(null, SUMMARY), List.of(row), "A " + markup))
+            .containsExactly("A " + markup);
       }
     }
   }
 
-  @Test void aPackedAnswerMayQuoteOnlyItsOwnRowsMarkup() {
+  @Test
+  void aPackedAnswerMayQuoteOnlyItsOwnRowsMarkup() {
     Prompt prompt = declaring(null, SUMMARY);
     List<String> rows = List.of("<b>a</b>", "b");
     assertThat(results(prompt, rows, written(List.of("</b>", "b"), false)))

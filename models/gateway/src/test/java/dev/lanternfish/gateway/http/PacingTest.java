@@ -36,7 +36,9 @@ class PacingTest {
               new Post("", new byte[0], 0),
               proofs.await(),
               () -> {},
-              new HashSet<>(), habits, null));
+              new HashSet<>(),
+              habits,
+              null));
       pings.sendIfDue(
           now * MILLIS,
           number -> {

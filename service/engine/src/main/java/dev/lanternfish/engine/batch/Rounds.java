@@ -278,6 +278,11 @@ public final class Rounds {
             Fragment.Placement.COORDINATOR,
             Partitioning.GATHER));
     return new DistributedPlan(
-        fragments, plan.callSites(), Set.of(), plan.estimatedCalls(), plan.estimatedCallsBySite());
+        fragments,
+        plan.callSites(),
+        Set.of(),
+        plan.estimatedCalls(),
+        plan.estimatedCallsBySite(),
+        plan.estimatedInputs());
   }
 }
