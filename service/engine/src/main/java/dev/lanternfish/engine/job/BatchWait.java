@@ -67,7 +67,9 @@ record BatchWait(Catalog catalog, JobEntry job, JobBudget budget, TrackedStateme
       // A row that is bought live is read and written in the time of its call.
       double left = secondsUntil(due) - passSeconds * answeredShare(all);
       rescuable |= isSafe(live, left);
-      boolean safe = rescuable ? isSafe(live, left) : isSafe(0, secondsUntil(due) - passSeconds);
+      double slack = requireNonNull(job.deadline()).slackSeconds(passSeconds, answeredShare(all));
+      boolean safe =
+          rescuable ? isSafe(live, left - slack) : isSafe(0, secondsUntil(due) - passSeconds);
       if (open.stream()
           .anyMatch(batch -> batch.demand() == Demand.WANTED && batch.receipt() == null)) {
         if (!safe) {

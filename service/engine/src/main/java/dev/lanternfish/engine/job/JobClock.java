@@ -5,6 +5,7 @@ import dev.lanternfish.calls.spending.Holdup;
 import dev.lanternfish.calls.spending.QuotaUse;
 import dev.lanternfish.engine.activity.Admission;
 import dev.lanternfish.engine.activity.Progress;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Map;
@@ -17,6 +18,7 @@ final class JobClock {
     QUOTA(null),
     REPLIES(null),
     BUSY_WORKERS(null),
+    COORDINATOR(null),
     SQL(Standstill.WAIT),
     GATEWAY(null),
     STORE(Progress.STORE),
@@ -56,6 +58,12 @@ final class JobClock {
 
   JobClock(Map<String, Double> earlierRuns) {
     seconds = new TreeMap<>(earlierRuns);
+  }
+
+  /** For a job that was never stopped: no coordinator ran it for the rest of its age. */
+  synchronized void fillUpTo(Duration age) {
+    double counted = seconds.values().stream().mapToDouble(Double::doubleValue).sum();
+    add(Cause.COORDINATOR, Deadline.seconds(age) - counted);
   }
 
   /**

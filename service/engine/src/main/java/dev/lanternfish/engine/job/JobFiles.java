@@ -76,6 +76,11 @@ final class JobFiles {
     this.job = job;
   }
 
+  /** False once the job has been resumed, and if that is unknown. */
+  boolean isAsSubmitted() {
+    return Entry.of(new CatalogView(catalog.cached()), job.name()).firstEpoch() == 1;
+  }
+
   void startAgain() {
     firstTry = false;
   }

@@ -42,6 +42,7 @@ import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.commit.OutsideCommit;
 import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -99,6 +100,9 @@ final class JobRun {
             definition.settings().models().budget(),
             new CatalogView(services.catalog().cached()));
     files = new JobFiles(services, job);
+    if (job.epoch() > 1 && files.isAsSubmitted()) {
+      clock.fillUpTo(Duration.between(job.submitted(), Instant.now()));
+    }
     races = new TargetRaces(services, job, definition, InstantSource.system());
     tracked =
         new TrackedStatement(

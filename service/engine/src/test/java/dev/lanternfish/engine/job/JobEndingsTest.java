@@ -196,6 +196,40 @@ class JobEndingsTest {
     assertThat(ended.progress().fraction()).as("the cancelled job's progress").isEqualTo(0.5);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 3600", "true, 0"})
+  void theTimeBeforeATakeoverIsCountedButNotThatBeforeAResume(boolean resumes, double seconds)
+      throws InterruptedException {
+    if (resumes) {
+      node.run("CANCEL JOB nightly");
+    }
+    node.change(
+        "nightly",
+        job ->
+            new JobEntry(
+                job.name(),
+                job.queryId(),
+                job.user(),
+                job.submitted().minus(Duration.ofHours(1)),
+                job.state(),
+                job.epoch() + 1,
+                job.holder(),
+                job.progress(),
+                job.failure(),
+                job.ended(),
+                job.spentByEpoch(),
+                null));
+    if (resumes) {
+      node.run("RESUME JOB nightly");
+    }
+    node.coordinator.start("password");
+    node.nextPlan().end.complete(null);
+    await().until(() -> node.job("nightly").state() == JobEntry.State.COMMITTED);
+
+    assertThat(node.job("nightly").progress().timeSpent().getOrDefault("coordinator", 0.0))
+        .isBetween(seconds, seconds + 60);
+  }
+
   private WriteClaim claim() {
     return node.catalog.snapshot().list("claim/", WriteClaim.class).firstEntry().getValue();
   }
