@@ -15,7 +15,7 @@ ids. Nothing looked for that. Comparing with single answers is not enough by its
 
 A size is trusted while that difference plus two deviations stays under 2% of the rows checked, and rejected when it
 passes 2.8 deviations. In between every row is asked both ways, so doubt costs requests and never answers.
-[Benchmarks](../docs/internals/benchmarks.md#checked-packing) has the simulated figures. They assume independent rows, and no real model was tried.
+[Benchmarks](earlier-benchmarks.md#checked-packing) has the simulated figures. They assume independent rows, and no real model was tried.
 
 ## How much to check
 

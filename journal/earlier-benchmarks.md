@@ -502,3 +502,50 @@ With 50 writers 100 ms away, release 0.5.0 made 9.7, 11.3 and 11.7 commits a sec
 `./lanternfish test -Dtest=GrowthBench -Ddialect.seed=2` times 300 random queries on tables of up to 3,600 and 36,000 rows, and prints those whose
 time grows over 20 times, or passes 5 s, where PostgreSQL's grows less. PostgreSQL's grew less for 239, and ours more for 3 of those.
 Each of the three has a subquery that is correlated with no equality, which runs here for all outer values at once.
+
+## Checked packing
+
+One worker's 100,000 labels in packs of 16, as simulated by `PackCheckTest` over 100 seeds:
+
+| the model | pack halved | wrong answers used before that | single requests |
+|---|---|---|---|
+| is exact | never | 0 | 401 |
+| draws 5% of all answers afresh | in 2 seeds | 0 | 1,262 |
+| changes 10% of packed answers | always | under 1 | 93 |
+| changes 2% | always | 49 | 417 |
+| changes 10% from row 50,000 on | always | 559 | 397 |
+
+## The proxy on single files
+
+By [this method](../docs/internals/benchmarks.md#with-a-proxy), in an earlier release with five rounds of training. banking8 is BANKING77 with its labels put in 8 groups.
+
+| File | Rows, labels | Calls over rows: mean (range) | Least agreement | Promise broken |
+|---|---|---|---|---|
+| banking8 | 13,071, 8 | 30.6% (30.4 to 30.8) | 99.11% | 0 of 20 |
+| banking77 | 13,071, 77 | 46.3% (41.3 to 59.2) | 98.13% | 0 of 20 |
+| multidogo | 26,728, 50 | 48.7% (41.6 to 56.3) | 97.70% | 1 of 20 |
+
+## A few rows of a large table
+
+These use `bench sql --scale 0 --tickets 5000000 --look-up-seconds 100`, with both nodes on two cores of a busy machine, and random ids.
+
+| Work | Measured |
+|---|---|
+| `UPDATE` of 20 rows by id, in psql | 0.64 s, the median of eight from a fresh start; 0.56 to 1.04 s |
+| `DELETE` of 20 | 0.52 s; 0.42 to 0.60 s |
+| A join to three ids | About 0.1 s. It reads the same row groups as `id IN (...)` |
+| `SELECT *` by id, in pgbench | 230 a second from 64 connections, after 100 s of warming up. From 300, 130 a second after 80 s, and still rising. The target of 1,000 is missed |
+
+## Backups
+
+Sample tickets in one table, partitioned by month, between prefixes of one MinIO on the same machine, at commit a296b08.
+Each figure is one run of the command, start of the JVM included, on a 32-core machine that other work had overloaded
+(a load of 100 to 120). The first column is mostly that start. The second row leaves out reading the copies that a backup keeps, which that
+commit did not do. It adds about the work of `verify`.
+
+| | 1 million rows, 53 MB | 10 million rows, 532 MB |
+|---|---|---|
+| first backup | 8.3 s | 10.1 s |
+| backup after 1,000 more rows (8 files, 0.1 MB) | 7.1 s | 6.2 s |
+| verify | 6.5 s | 7.3 s |
+| restore | 7.8 s | 10.3 s |
