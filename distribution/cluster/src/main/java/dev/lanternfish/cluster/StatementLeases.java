@@ -1,5 +1,7 @@
 package dev.lanternfish.cluster;
 
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.statement.StatementContext;
 import java.util.function.BooleanSupplier;
 
@@ -23,6 +25,26 @@ public interface StatementLeases {
    * node may hold the same statement many times over.
    */
   Lease hold(StatementContext statement, Listener listener);
+
+  /** The same. With a recent voucher it is valid at once, if this node holds others of its kind. */
+  default Lease hold(StatementContext statement, @Nullable Voucher voucher, Listener listener) {
+    return hold(statement, listener);
+  }
+
+  /**
+   * On the coordinator: says that the statement runs now, for a message that brings a node work.
+   * Such a holder hears of the end only with its next renewal, within a quarter of a second. Empty
+   * if holders must ask.
+   */
+  default Optional<Voucher> vouchFor(String statementId) {
+    return Optional.empty();
+  }
+
+  /**
+   * @param incarnation the coordinator's
+   * @param ends how many of its statements had ended
+   */
+  record Voucher(long incarnation, long ends) {}
 
   interface Grant extends AutoCloseable {
     /** Ends the statement. Holders are told at once; one that is cut off pauses within 1.5 s. */

@@ -27,9 +27,9 @@ public final class TimeAccount {
     TASKS,
     /** Its tasks run, and no call is open. */
     ROWS,
-    /** Some calls have no request yet: they travel, are looked up, or wait for permits. */
+    /** Most open calls have no request yet: they travel, are looked up, or wait for permits. */
     OWNERS,
-    /** All open calls have been sent. */
+    /** Most open calls have been sent. */
     REPLIES,
     /** Under a tenth of its calls are open, and some of those have no request yet. */
     LAST_OWNERS,

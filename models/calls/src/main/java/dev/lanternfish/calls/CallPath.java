@@ -43,8 +43,8 @@ public final class CallPath implements Rpc.Receiver {
       InputReader inputs,
       CentralTables tables,
       Owner.@Nullable Resources worker) {
-    accounts = new Accounts(rpc, cluster, loop);
-    ledgers = new Ledgers(rpc, cluster.membership(), loop::nanos);
+    ledgers = new Ledgers(rpc, cluster, loop::nanos);
+    accounts = new Accounts(rpc, cluster, loop, ledgers);
     parts = new Parts(loop, spool);
     router =
         new Router(

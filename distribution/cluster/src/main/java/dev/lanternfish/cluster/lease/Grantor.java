@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster.lease;
 
+import java.util.Optional;
 import dev.lanternfish.cluster.StatementLeases.Grant;
 import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message.StatementEnded;
@@ -41,8 +42,8 @@ final class Grantor {
   private final Map<String, BooleanSupplier> conditions = new LinkedHashMap<>();
   private final String[] ends = new String[ENDS_KEPT];
   private long endCount;
-  private long awakeAt = Long.MAX_VALUE;
-  private long caughtUpAt;
+  private volatile long awakeAt = Long.MAX_VALUE;
+  private volatile long caughtUpAt;
 
   Grantor(Environment environment) {
     this.environment = environment;
@@ -54,6 +55,15 @@ final class Grantor {
     running.put(id, statement);
     conditions.compute(id, (_, _) -> fresh);
     return statement;
+  }
+
+  /** How many statements have ended. Empty unless a query would now find this one's lease valid. */
+  synchronized Optional<Long> endsWhileRunning(String id) {
+    long now = environment.now();
+    boolean catchingUp = now - awakeAt >= STALL || now < caughtUpAt;
+    return running.containsKey(id) && !conditions.containsKey(id) && !catchingUp
+        ? Optional.of(endCount)
+        : Optional.empty();
   }
 
   void tick() {

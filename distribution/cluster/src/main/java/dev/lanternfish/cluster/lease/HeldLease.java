@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster.lease;
 
+import dev.lanternfish.cluster.StatementLeases.Voucher;
 import dev.lanternfish.cluster.StatementLeases.End;
 import dev.lanternfish.cluster.StatementLeases.Lease;
 import dev.lanternfish.cluster.StatementLeases.Listener;
@@ -35,9 +36,9 @@ final class HeldLease implements Lease {
     return heldSince;
   }
 
-  void join(Subscription renewer) {
+  void join(Subscription renewer, @Nullable Voucher voucher) {
     subscription = renewer;
-    renewer.add(this);
+    renewer.add(this, voucher);
   }
 
   /** Whether the coordinator's last answer covers this statement. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster.lease;
 
+import org.jspecify.annotations.Nullable;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.StatementLeases;
@@ -37,10 +38,22 @@ public final class Leases implements StatementLeases {
   }
 
   @Override
+  public Optional<Voucher> vouchFor(String statementId) {
+    return grantor
+        .endsWhileRunning(statementId)
+        .map(ends -> new Voucher(membership.self().peer().incarnation(), ends));
+  }
+
+  @Override
   public Lease hold(StatementContext statement, Listener listener) {
+    return hold(statement, null, listener);
+  }
+
+  @Override
+  public Lease hold(StatementContext statement, @Nullable Voucher voucher, Listener listener) {
     var lease = new HeldLease(environment, statement.id(), listener);
     environment.execute(
-        () -> lease.join(byCoordinator.computeIfAbsent(statement.coordinator(), this::subscribe)));
+        () -> lease.join(byCoordinator.computeIfAbsent(statement.coordinator(), this::subscribe), voucher));
     return lease;
   }
 

@@ -1,5 +1,8 @@
 package dev.lanternfish.cluster.lease;
 
+import com.google.common.collect.EvictingQueue;
+import java.util.Queue;
+import dev.lanternfish.cluster.StatementLeases.Voucher;
 import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.STATEMENT_LAPSE;
@@ -22,10 +25,17 @@ import org.jspecify.annotations.Nullable;
 
 /** The leases that this node holds from one coordinator. They share one clock and one renewal. */
 final class Subscription {
+  /** A voucher may be overtaken by so many answers. */
+  private static final int ANSWERS_REMEMBERED = 8;
+
+  /** The statements that an answer has reported as ended, which include all from that cursor on. */
+  private record Ends(long from, List<String> ids) {}
+
   private final Environment environment;
   private final Supplier<Optional<Peer>> locate;
   private final SetMultimap<String, HeldLease> leases = LinkedHashMultimap.create();
   private final Set<HeldLease> unconfirmed = new LinkedHashSet<>();
+  private final Queue<Ends> recentEnds = EvictingQueue.create(ANSWERS_REMEMBERED);
   private List<String> withheld = List.of();
   private @Nullable Peer coordinator;
   private long cursor = -1;
@@ -49,10 +59,26 @@ final class Subscription {
     return leases.isEmpty();
   }
 
-  void add(HeldLease lease) {
+  void add(HeldLease lease, @Nullable Voucher voucher) {
     leases.put(lease.statementId(), lease);
-    unconfirmed.add(lease);
-    askSoon();
+    if (voucher != null && isFresh() && endIsStillToBeHeard(lease.statementId(), voucher)) {
+      lease.setAllowed(!withheld.contains(lease.statementId()));
+      lease.announceIfValid();
+    } else {
+      unconfirmed.add(lease);
+      askSoon();
+    }
+  }
+
+  /** If so, the first answer to a query that follows the statement's end will report it. */
+  private boolean endIsStillToBeHeard(String statementId, Voucher voucher) {
+    if (coordinator == null || coordinator.incarnation() != voucher.incarnation() || cursor < 0) {
+      return false;
+    }
+    return voucher.ends() >= cursor
+        || (recentEnds.peek() instanceof Ends oldest
+            && voucher.ends() >= oldest.from()
+            && recentEnds.stream().noneMatch(ends -> ends.ids().contains(statementId)));
   }
 
   void remove(HeldLease lease) {
@@ -94,6 +120,12 @@ final class Subscription {
     if (answer.afresh() && answer.cursor() != cursor) {
       unconfirmed.addAll(leases.values());
     }
+    // The first answer may be to an earlier subscription's query, whose cursor is not known.
+    if (answer.afresh() || cursor < 0) {
+      recentEnds.clear();
+    } else if (answer.cursor() > cursor) {
+      recentEnds.add(new Ends(cursor, answer.ended()));
+    }
     cursor = answer.cursor();
     withheld = answer.withheld();
     for (String id : answer.ended()) {
@@ -131,6 +163,7 @@ final class Subscription {
     if (!found.equals(coordinator)) {
       coordinator = found;
       cursor = -1;
+      recentEnds.clear();
       unconfirmed.addAll(leases.values());
     }
     lastAsked = environment.now();

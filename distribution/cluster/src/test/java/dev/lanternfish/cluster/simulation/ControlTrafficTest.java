@@ -1,5 +1,6 @@
 package dev.lanternfish.cluster.simulation;
 
+import dev.lanternfish.cluster.StatementLeases;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.core.model.Quota.NONE;
@@ -47,6 +48,36 @@ class ControlTrafficTest {
     assertThat(many.bytes()).isLessThan(one.bytes() * 11 / 10);
   }
 
+  @Test
+  void vouchedLeasesCostNoMessages() {
+    World world = cluster(8, 15_000);
+    holdEverywhere(world, 0, 1);
+    Traffic idle = measure("8 workers that hold 1 statement", world, 4);
+    Node coordinator = world.machines.getFirst().node();
+    StatementLeases granting = coordinator.control.leases();
+    for (int number = 1; number < 150; number++) {
+      StatementContext statement = statement(coordinator, "q" + number);
+      coordinator.after(
+          number * 20 * MILLISECOND,
+          () -> {
+            coordinator.after(100 * MILLISECOND, granting.grant(statement.id())::close);
+            var voucher = granting.vouchFor(statement.id()).orElseThrow();
+            for (Machine worker : world.withRole(Role.WORKER)) {
+              var lease = worker.node().control.leases().hold(statement, voucher, _ -> {});
+              worker.node().after(50 * MILLISECOND, () -> world.check(lease.isValid(), "not valid"));
+              worker.node().after(SECOND / 2, () -> world.check(!lease.isValid(), "still valid"));
+            }
+          });
+    }
+    Traffic busy = measure("8 workers that take 50 statements a second", world, 4);
+    assertThat(busy.messages()).isLessThan(idle.messages() * 11 / 10);
+  }
+
+  private static StatementContext statement(Node coordinator, String id) {
+    return new StatementContext(
+        id, coordinator.member.name(), "ana", false, Instant.EPOCH, ZoneOffset.UTC, ModelSettings.DEFAULT);
+  }
+
   private static World cluster(int workers, long perSecond) {
     var world = new World(1, Bug.NONE, OwnerCount.DEFAULT, new Quota(perSecond, NONE, NONE, NONE));
     world.start(3, workers);
@@ -66,15 +97,7 @@ class ControlTrafficTest {
     for (int number = from; number < to; number++) {
       String id = "q" + number;
       coordinator.control.leases().grant(id);
-      var statement =
-          new StatementContext(
-              id,
-              coordinator.member.name(),
-              "ana",
-              false,
-              Instant.EPOCH,
-              ZoneOffset.UTC,
-              ModelSettings.DEFAULT);
+      StatementContext statement = statement(coordinator, id);
       for (Machine worker : world.withRole(Role.WORKER)) {
         worker.node().control.leases().hold(statement, end -> world.check(false, "%s", end));
       }

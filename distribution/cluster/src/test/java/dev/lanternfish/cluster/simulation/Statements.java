@@ -1,5 +1,8 @@
 package dev.lanternfish.cluster.simulation;
 
+import dev.lanternfish.cluster.protocol.Timing;
+import org.jspecify.annotations.Nullable;
+import dev.lanternfish.cluster.StatementLeases.Voucher;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
@@ -47,18 +50,35 @@ final class Statements {
       Machine worker = time.anyOf(world.withRole(Role.WORKER));
       if (worker.isUp()) {
         Node holder = worker.node();
-        holder.after(
-            time.chance(0.5) ? 0 : time.between(0, SECOND),
-            () -> new Watch(holder, statement).probe());
+        long delay = time.chance(0.5) ? 0 : time.between(0, SECOND);
+        holder.after(delay, () -> new Watch(holder, statement, null).probe());
+        if (i == 0) {
+          vouchLater(coordinator, holder, statement);
+        }
       }
     }
     coordinator.after(time.between(0, 2 * meanGap), () -> begin(coordinator));
+  }
+
+  /** The voucher is often among the statement's last acts, and may be seconds on its way. */
+  private void vouchLater(Node coordinator, Node holder, Running statement) {
+    long lifetime = statement.closesAt - time.now();
+    coordinator.after(
+        Math.max(0, lifetime - time.between(0, time.chance(0.5) ? PROBE : 6 * SECOND)),
+        () -> {
+          Voucher voucher =
+              coordinator.control.leases().vouchFor(statement.context.id()).orElse(null);
+          holder.after(
+              time.between(0, time.chance(0.5) ? PROBE : 4 * SECOND),
+              () -> new Watch(holder, statement, voucher).probe());
+        });
   }
 
   private final class Running {
     final Node coordinator;
     final StatementContext context;
     final long startedAt = time.now();
+    final long closesAt;
     long closedAt = Long.MAX_VALUE;
     long staleAt = Long.MAX_VALUE;
 
@@ -80,8 +100,9 @@ final class Statements {
       if (job) {
         staleAt = time.now() + time.between(0, 6 * SECOND);
       }
+      closesAt = time.now() + time.between(0, 6 * SECOND);
       coordinator.after(
-          time.between(0, 6 * SECOND),
+          closesAt - time.now(),
           () -> {
             closedAt = time.now();
             grant.close();
@@ -98,13 +119,15 @@ final class Statements {
     private final Running statement;
     private final Lease lease;
     private final long heldAt = time.now();
+    private final long endHeardWithin;
     private boolean announced;
     private boolean ended;
 
-    Watch(Node holder, Running statement) {
+    Watch(Node holder, Running statement, @Nullable Voucher voucher) {
+ endHeardWithin = voucher == null ? PROBE : PROBE + Timing.HEARTBEAT;
       this.holder = holder;
       this.statement = statement;
-      this.lease = holder.control.leases().hold(statement.context, this);
+      this.lease = holder.control.leases().hold(statement.context, voucher, this);
     }
 
     @Override
@@ -138,7 +161,7 @@ final class Statements {
       }
       boolean awake = now - holder.pausedUntil() > PROBE;
       world.check(sinceEnd < 5 * SECOND || !awake, "work is kept 5 s after its statement ended");
-      world.check(sinceEnd < PROBE || !isCalm(), "the end of a statement was not pushed");
+      world.check(sinceEnd < endHeardWithin || !isCalm(), "the end of a statement was not pushed");
       holder.after(PROBE, this::probe);
     }
 

@@ -23,6 +23,6 @@ public record OpenCalls(long asked, long answered, long unsent) {
     if (open * 10 < asked) {
       return unsent > 0 ? Step.LAST_OWNERS : Step.LAST_REPLIES;
     }
-    return unsent > 0 ? Step.OWNERS : Step.REPLIES;
+    return unsent * 2 > open ? Step.OWNERS : Step.REPLIES;
   }
 }

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import dev.lanternfish.calls.wire.Advance;
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.batch.Delivery;
@@ -171,11 +172,7 @@ public final class Owner {
       case Frame.Asks asks -> take(link.lane(asks.lane()), (to, _) -> to.ask(asks));
       case Frame.Offer(int lane, int id, CallKey key, Result result) ->
           take(link.lane(lane), (to, _) -> to.pursue(id, key, null, result));
-      case Frame.Open open ->
-          link.lanes.put(
-              open.lane(),
-              new InboundLane(
-                  open, link, open.substitute() ? substitutions : flights, loop, flusher));
+      case Frame.Open open -> open(link, open);
       case Frame.Options(int lane, Question question) -> link.lane(lane).use(question);
       case Frame.Withdraw(int lane, int id) -> link.lane(lane).withdraw(id);
       case Frame.Recall(int lane, int id) -> link.lane(lane).recall(id);
@@ -186,6 +183,14 @@ public final class Owner {
       }
       case Frame.Ping() -> link.pong();
     }
+  }
+
+  private void open(AskerLink link, Frame.Open open) {
+    if (open.advance() instanceof Advance advance) {
+      accounts.accept(advance, open.statement(), open.site());
+    }
+    Flight.Table table = open.substitute() ? substitutions : flights;
+    link.lanes.put(open.lane(), new InboundLane(open, link, table, loop, flusher));
   }
 
   private void close(InboundLane lane) {

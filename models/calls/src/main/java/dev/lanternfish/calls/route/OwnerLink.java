@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.route;
 
+import dev.lanternfish.calls.wire.Advance;
+import org.jspecify.annotations.Nullable;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
@@ -45,10 +47,10 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
       long epoch,
       CallSite site,
       Lane.Client client,
-      boolean substitute) {
+      boolean substitute, @Nullable Advance advance) {
     Lane lane = new Lane(++lastLane, site, client, this, substitute);
     lanes.put(lane.id, lane);
-    send(new Frame.Open(lane.id, epoch, statement, site, substitute));
+    send(new Frame.Open(lane.id, epoch, statement, site, substitute, advance));
     return lane;
   }
 

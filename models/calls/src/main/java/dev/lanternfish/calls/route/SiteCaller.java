@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.route;
 
+import dev.lanternfish.calls.wire.Advance;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -292,7 +293,8 @@ final class SiteCaller implements Lane.Client {
       // A late owner shows only beside others.
       services.owners().ownersOf(site.model().pool()).forEach(services.owners()::watch);
     }
-    return owner.open(statement, task.epoch(), site, this, false);
+    Advance advance = table == null ? null : services.accounts().advanceFor(statement, site);
+    return owner.open(statement, task.epoch(), site, this, false, advance);
   }
 
   @Override

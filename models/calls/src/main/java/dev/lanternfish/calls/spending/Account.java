@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.spending;
 
+import dev.lanternfish.calls.wire.Advance;
 import static com.google.common.base.Preconditions.checkState;
 
 import dev.lanternfish.cluster.StatementLeases;
@@ -68,6 +69,8 @@ public final class Account {
   private boolean costLimited;
   private double stake = Double.MAX_VALUE;
 
+  private boolean advanced;
+  private long reportedInRound;
   private boolean failed;
   private boolean ended;
 
@@ -92,10 +95,19 @@ public final class Account {
     return tallies.computeIfAbsent(site, SiteTally::new);
   }
 
+  /** In place of the first grant. */
+  void take(Advance advance) {
+    advanced = true;
+    ceiling = null;
+    underLimit = advance.underLimit();
+  }
+
   /** Asks for the first grant at once, so that it comes with the lease. */
   public void attach(Spender spender) {
     this.spender = spender;
-    reportSoon();
+    if (!advanced) {
+      reportSoon();
+    }
   }
 
   public boolean maySend() {
@@ -245,10 +257,23 @@ public final class Account {
 
   /** Whether a round may pass without its report, since only the figures would be later for it. */
   boolean skipsRound() {
-    return ++rounds > QUICK_ROUNDS
+    return (++rounds > QUICK_ROUNDS
         && rounds % ROUNDS_PER_SLOW_REPORT != 0
         && ceiling == null
-        && !ended;
+        && !ended) || rests();
+  }
+
+  /**
+   * Whether it stays out of other accounts' rounds too. It knows all that it needs in order to send
+   * and to hedge, and most such statements end within two reports.
+   */
+  boolean rests() {
+    return advanced
+        && rounds - reportedInRound < ROUNDS_PER_SLOW_REPORT
+        && ceiling == null
+        && !ended
+        && (!statement.models().hedging()
+            || tallies.values().stream().allMatch(tally -> tally.hedgeAfterNanos() > 0));
   }
 
   /** An account that waits for something keeps reporting, since the ledger judges by time too. */
@@ -264,6 +289,7 @@ public final class Account {
 
   void granted(Reports.Report report, Reports.Grant grant) {
     acknowledged = report;
+    reportedInRound = rounds;
     ceiling = grant.ceiling();
     underLimit = grant.underLimit();
     costLimited = grant.costLimited();

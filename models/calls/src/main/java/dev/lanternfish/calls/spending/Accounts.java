@@ -1,5 +1,9 @@
 package dev.lanternfish.calls.spending;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import dev.lanternfish.cluster.StatementLeases.Voucher;
+import dev.lanternfish.calls.wire.Advance;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -37,7 +41,7 @@ public final class Accounts {
   /** A lease can end just before the coordinator comes for the final figures. */
   private static final long KEEP_RETIRED = SECONDS.toNanos(5);
 
-  /** An owner reports as soon as it is asked, and spends nothing before that is answered. */
+  /** An owner reports soon after it is asked, and its lease lapses if it is slower than this. */
   private static final long FIRST_REPORT_WITHIN = SECONDS.toNanos(10);
 
   /** A node that was frozen wakes to a lapsed lease and to replies that are paid for and unread. */
@@ -52,15 +56,18 @@ public final class Accounts {
   private final Rpc rpc;
   private final Cluster cluster;
   private final Loop loop;
+  private final Ledgers ledgers;
   private final Map<StatementContext, Account> live = new LinkedHashMap<>();
   private final SequencedSet<Account> unsettled = new LinkedHashSet<>();
   private final Set<String> awaited = new HashSet<>();
   private final SetMultimap<String, Long> urgent = HashMultimap.create();
   private final Set<String> roundDue = new HashSet<>();
   private final ListMultimap<String, String> newlyAsked = ArrayListMultimap.create();
+  private final Multiset<String> justSettled = HashMultiset.create();
   private long sequence;
 
-  public Accounts(Rpc rpc, Cluster cluster, Loop loop) {
+  public Accounts(Rpc rpc, Cluster cluster, Loop loop, Ledgers ledgers) {
+ this.ledgers = ledgers;
     this.rpc = rpc;
     this.cluster = cluster;
     this.loop = loop;
@@ -93,7 +100,30 @@ public final class Accounts {
 
   /** The statement's live account, which is opened if there is none. */
   public Account of(StatementContext statement) {
-    return live.computeIfAbsent(statement, this::open);
+    return live.computeIfAbsent(statement, _ -> open(statement, null));
+  }
+
+  /** For a lane that this node opens. Null unless it is the coordinator, and nothing is limited. */
+  public @Nullable Advance advanceFor(StatementContext statement, CallSite site) {
+    return statement.coordinator().equals(rpc.self().name())
+        ? ledgers.advanceFor(statement.id(), site)
+        : null;
+  }
+
+  /**
+   * Opens the statement's account with no question to its coordinator. An advance that the
+   * settlement has overtaken is void, since nobody would collect what was spent on it.
+   */
+  public void accept(Advance advance, StatementContext statement, CallSite site) {
+    if (justSettled.contains(statement.id())) {
+      return;
+    }
+    if (!live.containsKey(statement)) {
+      Account account = open(statement, advance.voucher());
+      account.take(advance);
+      live.put(statement, account);
+    }
+    of(statement).tally(site).hedgeAfter(advance.hedgeAfterMillis());
   }
 
   /** Notes that this node begins to ask an owner, whose account the coordinator must collect. */
@@ -113,7 +143,7 @@ public final class Accounts {
         .orElseGet(() -> CompletableFuture.completedFuture(0));
   }
 
-  private Account open(StatementContext statement) {
+  private Account open(StatementContext statement, @Nullable Voucher voucher) {
     long id = loop.random().nextLong();
     var listener =
         new StatementLeases.Listener() {
@@ -128,7 +158,7 @@ public final class Accounts {
             loop.schedule(() -> ifLive(statement, id, Accounts.this::retire), delay);
           }
         };
-    StatementLeases.Lease lease = cluster.leases().hold(statement, listener);
+    StatementLeases.Lease lease = cluster.leases().hold(statement, voucher, listener);
     Account account =
         new Account(
             id, statement, lease, () -> reportSoon(statement.coordinator(), id), this::correct);
@@ -162,6 +192,8 @@ public final class Accounts {
   }
 
   private Reports.Settlement settle(String coordinator, String statement) {
+    justSettled.add(statement);
+    loop.schedule(() -> justSettled.remove(statement), KEEP_RETIRED);
     List<Reports.Report> reports = new ArrayList<>();
     for (Account account : accountsOf(coordinator)) {
       if (account.statement().id().equals(statement)) {
@@ -197,8 +229,11 @@ public final class Accounts {
 
   /** The accounts whose turn it is. A crowd that all reported each time would swamp its ledgers. */
   private List<Account> due(String coordinator) {
-    List<Account> all = accountsOf(coordinator);
     Set<Long> pressing = urgent.removeAll(coordinator);
+    List<Account> all =
+        accountsOf(coordinator).stream()
+            .filter(each -> !each.rests() || pressing.contains(each.id()))
+            .toList();
     boolean round = roundDue.remove(coordinator);
     if (round && all.size() <= FEW_ACCOUNTS) {
       return all;

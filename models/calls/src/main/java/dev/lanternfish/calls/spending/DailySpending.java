@@ -17,6 +17,11 @@ public interface DailySpending {
         }
 
         @Override
+        public boolean binds(StatementContext statement) {
+          return false;
+        }
+
+        @Override
         public void forfeit(StatementContext statement, double more) {}
 
         @Override
@@ -81,6 +86,11 @@ public interface DailySpending {
 
   /** Sets money aside in place of the statement's last hold. Null if no limit binds its user. */
   @Nullable Hold hold(StatementContext statement, Request request);
+
+  /** False only if {@link #hold} would return null. */
+  default boolean binds(StatementContext statement) {
+    return true;
+  }
 
   /** The statement will spend no more. */
   void release(StatementContext statement);

@@ -105,6 +105,12 @@ final class HedgeBook {
         .map(millis -> new Latency(millis, UNKNOWN_SPREAD));
   }
 
+  /** The age at which an owner that has not reported yet asks for a hedge, or 0 for never. */
+  static long firstAfterMillis(SiteTotals sites, Optional<Latency> remembered) {
+    OptionalDouble after = stragglerMillis(sites, remembered, DEVIATIONS);
+    return after.isEmpty() ? 0 : Math.max(EARLIEST_MILLIS, Math.round(after.getAsDouble()));
+  }
+
   /** Returns how many of so many calls may leave a late owner. */
   int move(int wanted) {
     int granted = Math.clamp(leftBeforeReserve(), 0, wanted);

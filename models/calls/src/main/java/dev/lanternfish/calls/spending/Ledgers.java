@@ -1,5 +1,10 @@
 package dev.lanternfish.calls.spending;
 
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.cluster.Cluster;
+import dev.lanternfish.calls.wire.Advance;
+import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Suppliers;
@@ -25,15 +30,17 @@ public final class Ledgers {
 
   private final Rpc rpc;
   private final Membership membership;
+  private final StatementLeases leases;
   private final LongSupplier clock;
   private final Map<String, StatementLedger> open = new HashMap<>();
   private final Map<String, Latency> latencies =
       CacheBuilder.newBuilder().maximumSize(REMEMBERED_KINDS).<String, Latency>build().asMap();
   private DailySpending daily = DailySpending.UNTRACKED;
 
-  public Ledgers(Rpc rpc, Membership membership, LongSupplier clock) {
+  public Ledgers(Rpc rpc, Cluster cluster, LongSupplier clock) {
     this.rpc = rpc;
-    this.membership = membership;
+    membership = cluster.membership();
+    leases = cluster.leases();
     this.clock = clock;
     rpc.handle(Reports.REPORT, (peer, reports) -> completedFuture(grant(peer.name(), reports)));
     rpc.handle(Reports.TAKE_HEDGES, (_, wanted) -> completedFuture(takeHedges(wanted)));
@@ -60,6 +67,13 @@ public final class Ledgers {
     return open.get(statement) instanceof StatementLedger ledger
         ? ledger.quotaUse(clock.getAsLong())
         : QuotaUse.NONE;
+  }
+
+  /** Null if the statement is another coordinator's, or its owners must ask before they spend. */
+  synchronized @Nullable Advance advanceFor(String statement, CallSite site) {
+    return open.get(statement) instanceof StatementLedger ledger && ledger.needsNoGrant(site)
+        ? ledger.advance(leases.vouchFor(statement).orElse(null), site)
+        : null;
   }
 
   private synchronized int takeHedges(Reports.HedgesWanted wanted) {

@@ -59,6 +59,10 @@ record Reports(long sequence, List<Report> reports) {
       QuotaUse quotaUse) {
     /** Under which latencies are remembered. */
     String kind() {
+      return kind(model, function);
+    }
+
+    static String kind(String model, String function) {
       return model + "/" + function;
     }
   }

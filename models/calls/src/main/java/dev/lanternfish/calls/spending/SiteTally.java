@@ -241,6 +241,13 @@ public final class SiteTally {
     return new Amount(calls, inputTokens + outputTokens, cost);
   }
 
+  /** Takes the age from an advance, unless the ledger has given one. */
+  void hedgeAfter(long millis) {
+    if (grant.equals(Reports.SiteGrant.NONE)) {
+      grant = new Reports.SiteGrant(new Reports.Hedges(millis, 0), false);
+    }
+  }
+
   void granted(Reports.Site reported, Reports.SiteGrant grant) {
     if (grant.hedges().afterMillis() > this.grant.hedges().afterMillis()) {
       // They were due by the earlier age, and must not claim what is kept for older requests.

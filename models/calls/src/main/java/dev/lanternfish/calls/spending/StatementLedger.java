@@ -1,5 +1,9 @@
 package dev.lanternfish.calls.spending;
 
+import dev.lanternfish.core.model.ModelSettings;
+import dev.lanternfish.core.model.CallSite;
+import dev.lanternfish.cluster.StatementLeases.Voucher;
+import dev.lanternfish.calls.wire.Advance;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -119,6 +123,24 @@ final class StatementLedger {
     }
     return new Reports.Grant(
         ceiling, granted, maxHedgesPerSite < Long.MAX_VALUE, budget.stake(), failure);
+  }
+
+  /** Whether a grant would now let an owner send whatever it is asked for at that site. */
+  boolean needsNoGrant(CallSite site) {
+    return failure == null
+        && !statement.workload().job()
+        && statement.models().budget().equals(ModelSettings.Budget.UNLIMITED)
+        && !daily.binds(statement)
+        && !(sites.get(site.id()) instanceof SiteBook book && book.judge.isInDoubt());
+  }
+
+  Advance advance(@Nullable Voucher voucher, CallSite site) {
+    SiteTotals totals =
+        sites.get(site.id()) instanceof SiteBook book ? book.totals : new SiteTotals();
+    String kind = Reports.Site.kind(site.model().name(), site.function().sqlName());
+    long hedgeAfter =
+        statement.models().hedging() ? HedgeBook.firstAfterMillis(totals, remembered(kind)) : 0;
+    return new Advance(voucher, maxHedgesPerSite < Long.MAX_VALUE, hedgeAfter);
   }
 
   private void judge(SiteBook book, String worker, Reports.Site site, int workers, long now) {

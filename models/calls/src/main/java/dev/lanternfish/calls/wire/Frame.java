@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.wire;
 
+import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Question;
@@ -24,8 +25,9 @@ public sealed interface Frame {
    * @param epoch that of the statement's table of outcomes when the task started
    * @param substitute whether the asks are a late owner's, to be bought with no look-up and not
    *     stored
+   * @param advance null unless the asker is the statement's coordinator
    */
-  record Open(int lane, long epoch, StatementContext statement, CallSite site, boolean substitute)
+  record Open(int lane, long epoch, StatementContext statement, CallSite site, boolean substitute, @Nullable Advance advance)
       implements ToOwner {}
 
   /** The arguments besides the text, for the lane's asks from here on. */

@@ -1,5 +1,9 @@
 package dev.lanternfish.calls.wire;
 
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import dev.lanternfish.cluster.StatementLeases.Voucher;
+import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.cache.CacheBuilder;
@@ -53,6 +57,15 @@ public final class Frames {
           .build()
           .asMap();
 
+  /** By identity. A statement sends the same context, site and question to every owner. */
+  private static final LoadingCache<Object, byte[]> JSON =
+      CacheBuilder.newBuilder()
+          .weakKeys()
+          .concurrencyLevel(1)
+          .maximumWeight(256 << 10)
+          .weigher((Object _, byte[] json) -> json.length)
+          .build(CacheLoader.from(Json::write));
+
   private Frames() {}
 
   static void write(ByteBuf out, Frame frame) {
@@ -69,13 +82,13 @@ public final class Frames {
               long epoch,
               StatementContext statement,
               CallSite site,
-              boolean substitute) ->
-          bytes(
-                  bytes(start(out, Tag.OPEN, lane).writeLong(epoch), Json.write(statement)),
-                  Json.write(site))
-              .writeBoolean(substitute);
+              boolean substitute, Advance advance) ->
+          advance(bytes(
+                  bytes(start(out, Tag.OPEN, lane).writeLong(epoch), JSON.getUnchecked(statement)),
+                  JSON.getUnchecked(site))
+              .writeBoolean(substitute), advance);
       case Frame.Options(int lane, Question question) ->
-          bytes(start(out, Tag.OPTIONS, lane), Json.write(question));
+          bytes(start(out, Tag.OPTIONS, lane), JSON.getUnchecked(question));
       case Frame.Withdraw(int lane, int id) -> start(out, Tag.WITHDRAW, lane).writeInt(id);
       case Frame.Recall(int lane, int id) -> start(out, Tag.RECALL, lane).writeInt(id);
       case Frame.Close(int lane) -> start(out, Tag.CLOSE, lane);
@@ -120,7 +133,7 @@ public final class Frames {
               in.readLong(),
               Json.read(bytes(in), StatementContext.class),
               site(bytes(in)),
-              in.readBoolean());
+              in.readBoolean(), advance(in));
       case OPTIONS -> new Frame.Options(lane, Json.read(bytes(in), Question.class));
       case WITHDRAW -> new Frame.Withdraw(lane, in.readInt());
       case RECALL -> new Frame.Recall(lane, in.readInt());
@@ -140,6 +153,25 @@ public final class Frames {
     return isValue
         ? new Result.Value(bytes(in))
         : new Result.Failure(Answer.Reason.valueOf(text(in)), text(in));
+  }
+
+  private static void advance(ByteBuf out, @Nullable Advance advance) {
+    out.writeBoolean(advance != null);
+    if (advance != null) {
+      out.writeBoolean(advance.voucher() != null);
+      if (advance.voucher() instanceof Voucher(long incarnation, long ends)) {
+        out.writeLong(incarnation).writeLong(ends);
+      }
+      out.writeBoolean(advance.underLimit()).writeLong(advance.hedgeAfterMillis());
+    }
+  }
+
+  private static @Nullable Advance advance(ByteBuf in) {
+    if (!in.readBoolean()) {
+      return null;
+    }
+    Voucher voucher = in.readBoolean() ? new Voucher(in.readLong(), in.readLong()) : null;
+    return new Advance(voucher, in.readBoolean(), in.readLong());
   }
 
   private static CallSite site(byte[] json) {

@@ -35,7 +35,7 @@ class OtherWordingTest extends Simulated {
                 .network
                 .attach(new Peer("other", 0, "other", 0))
                 .link(world.workers.getFirst().member.peer(), Frames.TOPIC));
-    otherRelease.add(new Frame.Open(1, job.epoch.id(), job.context, site, false));
+    otherRelease.add(new Frame.Open(1, job.epoch.id(), job.context, site, false, null));
     otherRelease.add(new Frame.Options(1, theirs));
     otherRelease.add(
         new Frame.Asks(

@@ -235,6 +235,11 @@ final class World implements AutoCloseable {
     }
 
     @Override
+    public boolean binds(StatementContext statement) {
+      return false;
+    }
+
+    @Override
     public void forfeit(StatementContext statement, double more) {}
 
     @Override

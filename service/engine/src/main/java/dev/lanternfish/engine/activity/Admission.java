@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.activity;
 
+import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.toMap;
 
 import com.google.common.collect.Maps;
@@ -39,6 +40,12 @@ public final class Admission {
   /** How the reason begins for which a held statement waits. */
   public static final String WAIT = "its turn";
 
+  /**
+   * While no claim is new and no place was given up, the leader is asked only at so many reviews. A
+   * decision collects every waiting statement of the cluster.
+   */
+  private static final int REVIEWS_PER_ROUND = 5;
+
   /** So many of a group's statements of many calls may start here before they have a place. */
   private static final int MOST_PAUSING = 8;
 
@@ -57,6 +64,10 @@ public final class Admission {
   private final Object deciding = new Object();
   private volatile Supplier<Map<String, Workload>> jobsUnderWay = Map::of;
   private volatile Runnable savePlaces = () -> {};
+
+  // Only the reviewing thread uses these.
+  private long reviews;
+  private Set<Applicant> placed = Set.of();
 
   public Admission(Catalog catalog, Coordinators coordinators) {
     this.catalog = catalog;
@@ -145,7 +156,8 @@ public final class Admission {
    */
   public void review() {
     List<Applicant> all = new ArrayList<>(applicants.values());
-    all.forEach(Applicant::measure);
+    boolean round = ++reviews % REVIEWS_PER_ROUND == 0;
+    all.stream().filter(each -> round || !each.isHeld()).forEach(Applicant::measure);
     // A user's head start goes to the statements that have used least.
     all.sort(Comparator.comparingDouble(Applicant::processorSeconds));
     Map<String, Double> secondsByUser = new HashMap<>();
@@ -158,8 +170,10 @@ public final class Admission {
           .filter(each -> isLimited(each.workload))
           .forEach(each -> each.loseItsPlace(reasonToWait(each.workload)));
     }
+    Set<Applicant> placedBefore = placed;
+    placed = all.stream().filter(Applicant::isPlaced).collect(toSet());
     all.removeIf(each -> !each.lacksPlace());
-    if (all.isEmpty()) {
+    if (placed.containsAll(placedBefore) && all.stream().noneMatch(each -> round || !each.isHeld())) {
       return;
     }
     boolean decided =

@@ -95,6 +95,14 @@ final class Applicant {
     }
   }
 
+  synchronized boolean isHeld() {
+    return state == State.HELD;
+  }
+
+  synchronized boolean isPlaced() {
+    return state == State.PLACED;
+  }
+
   synchronized boolean lacksPlace() {
     return state == State.CLAIMING || (state == State.HELD && !demand.stalled());
   }

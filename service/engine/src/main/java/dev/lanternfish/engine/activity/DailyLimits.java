@@ -189,6 +189,11 @@ public final class DailyLimits implements DailySpending {
   }
 
   @Override
+  public synchronized boolean binds(StatementContext statement) {
+    return !limitsOf(statement.workload()).isEmpty();
+  }
+
+  @Override
   public synchronized void forfeit(StatementContext statement, double more) {
     ledger.charge(payersOf(statement.workload()).all(), more);
   }

@@ -101,8 +101,11 @@ final class StatementRecorder {
       long userId,
       PendingRecord record) {
     QueryInfo started = tracked.info(coordinator, false);
+    AuditRecord standIn = StatementRecords.ofStart(started, needs, origin, userId);
     CompletableFuture<?> write =
-        audit.keepStandIn(record, StatementRecords.ofStart(started, needs, origin, userId));
+        tracked.isCalling()
+            ? audit.keepStandInUnhurried(record, standIn)
+            : audit.keepStandIn(record, standIn);
     tracked.recordIsKeptBy(write);
     if (Principal.of(new CatalogView(catalog.cached()), tracked.user()).administrator()) {
       return write

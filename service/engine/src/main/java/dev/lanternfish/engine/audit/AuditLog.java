@@ -166,8 +166,24 @@ public final class AuditLog {
 
   /** Stores what to save in place of a record if this process is lost before that is queued. */
   public CompletableFuture<@Nullable Void> keepStandIn(PendingRecord pending, AuditRecord standIn) {
-    if (isOff() || queue.reserve(pending, lastId.incrementAndGet(), signed(standIn))) {
-      return keepSoon(pending);
+    return keepStandIn(pending, standIn, kept::add);
+  }
+
+  /** The same for one that is not needed before a model has answered. It may share a later write. */
+  public CompletableFuture<@Nullable Void> keepStandInUnhurried(
+      PendingRecord pending, AuditRecord standIn) {
+    return keepStandIn(pending, standIn, kept::addUnhurried);
+  }
+
+  private CompletableFuture<@Nullable Void> keepStandIn(
+      PendingRecord pending,
+      AuditRecord standIn,
+      Function<PendingRecord, CompletableFuture<@Nullable Void>> write) {
+    if (isOff()) {
+      return CompletableFuture.completedFuture(null);
+    }
+    if (queue.reserve(pending, lastId.incrementAndGet(), signed(standIn))) {
+      return write.apply(pending);
     }
     return CompletableFuture.failedFuture(
         new SqlException(SqlState.IO_ERROR, "too many audit records are waiting to be saved"));

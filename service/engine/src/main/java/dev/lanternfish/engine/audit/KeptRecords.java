@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.audit;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import java.time.Duration;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
 import java.util.HashSet;
@@ -26,6 +28,8 @@ final class KeptRecords {
    */
   private static final int MAX_WRITES = 4;
 
+  private static final Duration LINGER = Duration.ofMillis(150);
+
   /**
    * @param position in its writer's queue, by which the {@link RecordBook} knows if it is saved
    * @param standIn the id of the {@link PendingRecord.StandIn} that this is, or 0 for a real record
@@ -44,6 +48,8 @@ final class KeptRecords {
 
   private final Set<PendingRecord> waiting = new HashSet<>();
   private CompletableFuture<@Nullable Void> nextWrite = new CompletableFuture<>();
+  private boolean isDue;
+  private long lastWriteNanos = System.nanoTime() - LINGER.toNanos();
   private int writers;
 
   private long nextNumber;
@@ -56,11 +62,37 @@ final class KeptRecords {
   /** Completes once a file has the record or, if that is not yet queued, its stand-in. */
   synchronized CompletableFuture<@Nullable Void> add(PendingRecord record) {
     waiting.add(record);
+    isDue = true;
+    startWriter();
+    return nextWrite.copy();
+  }
+
+  /** The same for a record that nobody awaits yet. While writes are frequent, it joins the next. */
+  synchronized CompletableFuture<@Nullable Void> addUnhurried(PendingRecord record) {
+    if (System.nanoTime() - lastWriteNanos > LINGER.toNanos()) {
+      return add(record);
+    }
+    if (waiting.isEmpty()) {
+      long number = nextNumber;
+      CompletableFuture.delayedExecutor(LINGER.toNanos(), NANOSECONDS, Runnable::run)
+          .execute(() -> endLinger(number));
+    }
+    waiting.add(record);
+    return nextWrite.copy();
+  }
+
+  private synchronized void endLinger(long number) {
+    if (number == nextNumber) {
+      isDue = true;
+      startWriter();
+    }
+  }
+
+  private void startWriter() {
     if (writers < MAX_WRITES) {
       writers++;
       Thread.startVirtualThread(this::writeWaiting);
     }
-    return nextWrite.copy();
   }
 
   private void writeWaiting() {
@@ -69,10 +101,12 @@ final class KeptRecords {
       List<PendingRecord> records;
       CompletableFuture<@Nullable Void> write;
       synchronized (this) {
-        if (waiting.isEmpty()) {
+        if (!isDue) {
           writers--;
           return;
         }
+        isDue = false;
+        lastWriteNanos = System.nanoTime();
         key = KeptFiles.key(self, nextNumber++);
         records = List.copyOf(waiting);
         waiting.clear();

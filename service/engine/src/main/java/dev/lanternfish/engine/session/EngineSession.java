@@ -496,6 +496,11 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     tracked.checkNotCancelled();
   }
 
+  /** Whether the statement's Parse has just read the catalog for it. */
+  boolean hasNewestCatalog() {
+    return pipelined.isAtHand();
+  }
+
   Login login() {
     return login;
   }

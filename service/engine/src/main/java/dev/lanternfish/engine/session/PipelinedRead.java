@@ -37,9 +37,14 @@ final class PipelinedRead {
     }
   }
 
+  /** Whether {@link #take} would spare a read. */
+  boolean isAtHand() {
+    return state == State.EXECUTING;
+  }
+
   /** Whether the catalog as last read is fresh enough. It is so only once. */
   boolean take() {
-    boolean spare = state == State.EXECUTING;
+    boolean spare = isAtHand();
     state = spare ? State.NONE : state;
     return spare;
   }

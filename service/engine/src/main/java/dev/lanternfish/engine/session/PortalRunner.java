@@ -404,6 +404,7 @@ final class PortalRunner {
   private Result open(Portal portal, Statement statement, ResolvedNameLog names, long maxRows) {
     StatementScope scope =
         start(requireNonNull(portal.tracked()), statement, portal.parameters(), names);
+    if (!session.hasNewestCatalog()) {
     transaction
         .snapshot()
         .preview(
@@ -411,6 +412,7 @@ final class PortalRunner {
             statement,
             (binder, query) -> binder.bind(query, portal.parameters()),
             scope.tracked()::expectNeeds);
+    }
     Result result = dispatcher.run(scope, statement, maxRows);
     if (result instanceof Result.Rows rows) {
       if (portal.shape().filter(told -> !sameColumns(told.columns(), rows.columns())).isPresent()) {
