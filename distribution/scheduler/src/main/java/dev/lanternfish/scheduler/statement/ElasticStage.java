@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.statement;
 
+import com.google.common.primitives.Ints;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
@@ -58,10 +59,7 @@ final class ElasticStage {
     this.outlet = outlet;
     breadth = Breadth.ofStreamed(stage.fragment);
     yieldsToCalls =
-        stage.kind == Stage.Kind.ELASTIC
-            && !statement.workload().job()
-            && !statement.callsModels()
-            && statement.splitRows() > Reserves.FEW_SCANNED_ROWS;
+        stage.kind == Stage.Kind.ELASTIC && statement.isLargeScan();
     awaitsTurn =
         statement.scanOrder.stream()
             .skip(EARLY_SCANS)
@@ -144,8 +142,8 @@ final class ElasticStage {
             .flatMap(placement -> placement.report().tasks().stream())
             .filter(task -> task.fragment() == stage.fragment.id())
             .toList());
-    int wanted =
-        Math.min(Math.min(allowedTasks, breadth.tasks()) - fed, stage.splits.size() - starting);
+    int most = Ints.min(allowedTasks, breadth.tasks(), statement.scanWidth.getAsInt());
+    int wanted = Math.min(most - fed, stage.splits.size() - starting);
     if (wanted <= 0) {
       return List.of();
     }

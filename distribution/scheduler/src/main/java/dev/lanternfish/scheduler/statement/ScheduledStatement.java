@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.statement;
 
+import java.util.function.IntSupplier;
 import dev.lanternfish.calls.StatementCalls;
 import dev.lanternfish.calls.outcomes.StatementOutcomes;
 import dev.lanternfish.cluster.StatementLeases;
@@ -66,6 +67,9 @@ final class ScheduledStatement {
 
   /** Replaced, if at all, before the first attempt. */
   ClientDemand demand = ClientDemand.all();
+
+  /** How many workers a large scan without calls may have by now. */
+  volatile IntSupplier scanWidth = ScanBursts.UNBOUNDED;
 
   /** False once rows have been returned, or if its input can be read only once. */
   volatile boolean replayable;
@@ -285,6 +289,11 @@ final class ScheduledStatement {
     return !plan.callSites().isEmpty();
   }
 
+  /** Once it is opened: whether it is a query that only reads and computes, on many rows. */
+  boolean isLargeScan() {
+    return !workload().job() && !callsModels() && splitRows > Reserves.FEW_SCANNED_ROWS;
+  }
+
   /** Once it is opened. */
   boolean returnsFewRows() {
     return fewRows;
@@ -295,6 +304,8 @@ final class ScheduledStatement {
     if (!held) {
       released.complete(null);
     } else if (!isHeld()) {
+      // It goes on only with a place, and needs no slow start then.
+      scanWidth = ScanBursts.UNBOUNDED;
       released = new CompletableFuture<>();
     }
   }

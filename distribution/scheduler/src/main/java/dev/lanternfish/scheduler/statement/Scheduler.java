@@ -29,6 +29,7 @@ public final class Scheduler implements StatementRunner {
 
   final TaskHost host;
   final CrowdedWorkers crowded = new CrowdedWorkers(System::nanoTime);
+  final ScanBursts bursts = new ScanBursts(System::nanoTime);
   final Map<Long, Placement> placements = new ConcurrentHashMap<>();
 
   final Set<Placement> preparing = ConcurrentHashMap.newKeySet();
@@ -117,8 +118,10 @@ public final class Scheduler implements StatementRunner {
   List<Peer> forFewCalls(List<Peer> workers) {
     Multiset<Peer> load = HashMultiset.create();
     placements.values().forEach(placement -> load.add(placement.node));
+    // Large scans have left the crowded ones, which would make those look idle.
+    Set<Peer> lastResort = crowded.toLeave(() -> workers);
     return seniority.sort(workers).stream()
-        .sorted(Comparator.comparingInt(worker -> load.count(worker) / LIGHT_LOAD))
+        .sorted(Comparator.<Peer, Boolean>comparing(lastResort::contains).thenComparingInt(worker -> load.count(worker) / LIGHT_LOAD))
         .toList();
   }
 

@@ -248,6 +248,9 @@ final class StreamingStatement implements Execution {
         statement.open();
       }
       reserve = Reserves.of(statement, submitter);
+      if (reserve == Reserve.NONE && statement.isLargeScan()) {
+        statement.scanWidth = statement.scheduler.bursts.begin(statement.context.user(), cancelled);
+      }
       if (isSmall() && statement.context.models().hedging()) {
         statement.workers.keepOff(statement.node.calls()::isLate);
       }

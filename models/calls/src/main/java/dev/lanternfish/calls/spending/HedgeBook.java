@@ -126,6 +126,16 @@ final class HedgeBook {
     return moved;
   }
 
+  /**
+   * Whether a small site has had nearly all its replies. A slow moment has then passed, and the
+   * calls that are left need not grow older to show that they straggle.
+   */
+  private static boolean hasFewLeft(SiteTotals sites) {
+    long calls = sites.callsButHedges();
+    long open = calls - sites.replies();
+    return calls < LARGE_SITE_CALLS && open * CALLS_PER_LAST_HEDGE <= calls;
+  }
+
   /** {@code holder} is one owner's part in the site. */
   Reports.Hedges grant(Object holder, long wanted, SiteTotals sites, Optional<Latency> remembered) {
     long calls = sites.callsButHedges();
@@ -161,7 +171,7 @@ final class HedgeBook {
     long afterMillis = Math.max(EARLIEST_MILLIS, Math.round(after.getAsDouble()));
     if (earlyUsedUp && (more == 0 || late)) {
       toldToWaitLonger.add(holder);
-      afterMillis *= LATE_FACTOR;
+      afterMillis *= losing || !hasFewLeft(sites) ? LATE_FACTOR : 1;
     }
     return new Reports.Hedges(afterMillis, before + more);
   }

@@ -66,6 +66,10 @@ final class SiteTotals {
     return callsButHedges;
   }
 
+  long replies() {
+    return replies;
+  }
+
   boolean hedgesLose() {
     return Reports.Races.areLosing(hedgesWon, hedgesLost);
   }

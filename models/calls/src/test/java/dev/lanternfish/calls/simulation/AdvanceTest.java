@@ -60,6 +60,21 @@ class AdvanceTest extends Simulated {
     assertThat(advanced.seconds).isLessThan(granted.seconds + 0.3);
   }
 
+  /** Ten calls use up the first hedges, and one of those straggles too. */
+  @Test
+  void theLastStragglerIsHedgedSoonThoughTheFirstHedgesAreUsedUp() {
+    query("first").finish();
+    int before = gateway.arrivals.size();
+    gateway.slowdown =
+        arrival -> {
+          int number = gateway.arrivals.indexOf(arrival) - before;
+          return number < 10 || number == 100 ? 30 : 0;
+        };
+    Run query = query("second").finish().assertRight();
+    assertThat(query.stats().hedges()).isGreaterThan(10);
+    assertThat(query.seconds).isLessThan(2.5);
+  }
+
   /** The lease outlasts the settlement here, as it does until an owner's next renewal. */
   @Test
   void whateverIsSentIsCountedThoughTheSettlementOvertakesTheCalls() {

@@ -119,6 +119,11 @@ public final class Coordinators {
     rpc.handleBlocking(method, (_, request) -> handler.apply(request));
   }
 
+  /** For a handler that is quick and takes no lock. It waits behind no session for a core. */
+  <Q, R> void answerAtOnce(Method<Q, R> method, Function<Q, R> handler) {
+    rpc.handle(method, (_, request) -> CompletableFuture.completedFuture(handler.apply(request)));
+  }
+
   /** Completes with the answer, or with the reason why there is none. */
   public <Q, R> CompletableFuture<R> call(Peer peer, Method<Q, R> method, Q request) {
     return rpc.call(peer, method, request);

@@ -51,7 +51,7 @@ public final class LostCommits {
           }
           return true;
         });
-    coordinators.answer(
+    coordinators.answerAtOnce(
         ALIVE,
         asker -> {
           see(asker);
