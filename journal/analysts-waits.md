@@ -1,0 +1,48 @@
+# Where the analysts wait
+
+## The problem
+On [104 machines](where-the-time-goes.md), small queries had a p99 of 8 to 9 s, against a target of 3, and estimates 21 s against 5. The product could not say where that time went.
+
+## What the records of that run showed
+- **One coordinator was out of cores.** Its host took 2.4 of its 4 around the leader's death, and 0.3 were idle. A coordinator spent about 50 ms on each statement, and the tunnel and its other processes another 30.
+- **The p99 is mostly that fault.** Nearest rows make one call, and had the same p99 as queries of 100. The logs cover the last five minutes, in which 2.8% of the `LIMIT 100` took 4 s or more, and none 8 s.
+- **Hedges run out in the slowest estimates.** Of those under 9 s, 14% had used their first 16 hedges, and of the slower ones 34%.
+
+## The account
+`SET report_time = on` charges each moment of a statement to one step, and `bench night` prints the means. The steps of running tasks are sampled, since stamps on each call would cost the job too.
+
+One `bench night --seed 31 --rows 16000000 --faults SLOW_WORKER` at 0ee5854a, on 32 cores whose host was busy. `LIMIT 100`, after the fault's 30 s:
+
+| Seconds | The middle fifth | p90 to p99 | The slowest 1% |
+|---|---|---|---|
+| Until every call had a request | 0.91 | 2.72 | 2.83 |
+| The last tenth of the calls | 0.62 | 1.23 | 4.38 |
+| The owners' last figures | 0.17 | 0.64 | 0.56 |
+| The scan, and starting tasks | 0.18 | 0.54 | 0.59 |
+| The catalog | 0.10 | 0.36 | 0.34 |
+| Planning, and the audit | 0.07 | 0.15 | 0.11 |
+
+I had expected planning and the audit to matter, and they do not. A query waits for the slowest of its owners at each of several steps, and its slowest cases for a hedge.
+The first row is too high, since an answer that awaits its replica looks unsent. The step now needs most open calls to look so.
+
+## What was changed
+| Change | What it removes |
+|---|---|
+| The lease and the first grant travel with the calls | Two round trips from each owner before its first request, and the three messages that told it of the end |
+| An owner with such an advance reports every 600 ms, not 200 | Most reports. It has the age for hedges already, and reports at once when it wants one |
+| A statement's context, site and question are encoded once | An encoding for each owner. That had gained nothing with three owners |
+| A start record waits up to 150 ms for another write | Up to half of the audit's requests. It is needed only before the first row |
+| The leader decides on places when something has changed, and twice a second | Four fifths of the decisions, each of which collected all 300 waiting scans |
+| A user's fifth large scan starts on two workers | When 100 scans move to a surviving coordinator, 8,000 tasks that were started only to be stopped. It is now about 500 |
+| Once 95% of a small site's calls have replies, the late hedges go at the early age | Twice that age, for a query whose first hedges are used up |
+| A coordinator says that it is alive from its network thread | A wait behind its sessions. Past 500 ms, the asker wrote to the log before each read |
+| Small queries' scans keep off crowded owners | Large scans leave those, which made them look idle |
+
+**The voucher for a lease** is the number of statements that had ended when the coordinator sent the calls. A holder whose renewals have covered all ends up to that number will hear of this one's.
+The simulation refuted my first version: an answer to a subscription that had since been dropped passed for knowledge of all earlier ends. A settlement can also overtake the calls, so an owner refuses an advance for 5 s after one.
+
+## What stands in the way
+- **A query of 100 calls still visits nearly every owner,** and waits for the slowest to send, to replicate and to settle. One buyer would have to claim each key from its owner, or two queries would pay for one text.
+- **The coordinator's profile is flat.** With 12 owners, the largest parts besides the JIT were the store's client at 11%, planning at 6%, binding at 5% and owners' reports at 6%.
+- **An estimate is three plans in turn:** the count, the pilot and the sample. The pilot could be spared by running the sample at once, and again if too few rows served. That was not built.
+- **`LIMIT 100` where 1% pass** is bound by [the promise](hedging.md#limit-100-where-1-pass), and was left alone.
