@@ -1,9 +1,9 @@
 package dev.lanternfish.cluster;
 
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.statement.StatementContext;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps work for a statement from outliving it, even on a node that never hears of its end. The

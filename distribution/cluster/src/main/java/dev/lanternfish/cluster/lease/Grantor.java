@@ -1,6 +1,5 @@
 package dev.lanternfish.cluster.lease;
 
-import java.util.Optional;
 import dev.lanternfish.cluster.StatementLeases.Grant;
 import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message.StatementEnded;
@@ -14,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;

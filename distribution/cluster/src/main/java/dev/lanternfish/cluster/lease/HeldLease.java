@@ -1,9 +1,9 @@
 package dev.lanternfish.cluster.lease;
 
-import dev.lanternfish.cluster.StatementLeases.Voucher;
 import dev.lanternfish.cluster.StatementLeases.End;
 import dev.lanternfish.cluster.StatementLeases.Lease;
 import dev.lanternfish.cluster.StatementLeases.Listener;
+import dev.lanternfish.cluster.StatementLeases.Voucher;
 import dev.lanternfish.cluster.protocol.Environment;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;

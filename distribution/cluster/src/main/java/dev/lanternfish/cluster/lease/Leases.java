@@ -1,6 +1,5 @@
 package dev.lanternfish.cluster.lease;
 
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.StatementLeases;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** Both sides of statement leases on one node. */
 public final class Leases implements StatementLeases {
@@ -53,7 +53,9 @@ public final class Leases implements StatementLeases {
   public Lease hold(StatementContext statement, @Nullable Voucher voucher, Listener listener) {
     var lease = new HeldLease(environment, statement.id(), listener);
     environment.execute(
-        () -> lease.join(byCoordinator.computeIfAbsent(statement.coordinator(), this::subscribe), voucher));
+        () ->
+            lease.join(
+                byCoordinator.computeIfAbsent(statement.coordinator(), this::subscribe), voucher));
     return lease;
   }
 

@@ -1,17 +1,16 @@
 package dev.lanternfish.cluster.lease;
 
-import com.google.common.collect.EvictingQueue;
-import java.util.Queue;
-import dev.lanternfish.cluster.StatementLeases.Voucher;
 import static dev.lanternfish.cluster.protocol.Timing.HEARTBEAT;
 import static dev.lanternfish.cluster.protocol.Timing.NEVER;
 import static dev.lanternfish.cluster.protocol.Timing.STATEMENT_LAPSE;
 import static dev.lanternfish.cluster.protocol.Timing.STATEMENT_LEASE;
 import static dev.lanternfish.cluster.protocol.Timing.TICK;
 
+import com.google.common.collect.EvictingQueue;
 import com.google.common.collect.LinkedHashMultimap;
 import com.google.common.collect.SetMultimap;
 import dev.lanternfish.cluster.StatementLeases.End;
+import dev.lanternfish.cluster.StatementLeases.Voucher;
 import dev.lanternfish.cluster.protocol.Environment;
 import dev.lanternfish.cluster.protocol.Message.StatementsAnswer;
 import dev.lanternfish.cluster.protocol.Message.StatementsQuery;
@@ -19,6 +18,7 @@ import dev.lanternfish.net.Peer;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;

@@ -1,12 +1,12 @@
 package dev.lanternfish.cluster.simulation;
 
-import dev.lanternfish.cluster.StatementLeases;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 import static dev.lanternfish.core.model.Quota.NONE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.Member.Role;
+import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.cluster.leader.OwnerCount;
 import dev.lanternfish.cluster.protocol.Message;
 import dev.lanternfish.core.Json;
@@ -64,7 +64,9 @@ class ControlTrafficTest {
             var voucher = granting.vouchFor(statement.id()).orElseThrow();
             for (Machine worker : world.withRole(Role.WORKER)) {
               var lease = worker.node().control.leases().hold(statement, voucher, _ -> {});
-              worker.node().after(50 * MILLISECOND, () -> world.check(lease.isValid(), "not valid"));
+              worker
+                  .node()
+                  .after(50 * MILLISECOND, () -> world.check(lease.isValid(), "not valid"));
               worker.node().after(SECOND / 2, () -> world.check(!lease.isValid(), "still valid"));
             }
           });
@@ -75,7 +77,13 @@ class ControlTrafficTest {
 
   private static StatementContext statement(Node coordinator, String id) {
     return new StatementContext(
-        id, coordinator.member.name(), "ana", false, Instant.EPOCH, ZoneOffset.UTC, ModelSettings.DEFAULT);
+        id,
+        coordinator.member.name(),
+        "ana",
+        false,
+        Instant.EPOCH,
+        ZoneOffset.UTC,
+        ModelSettings.DEFAULT);
   }
 
   private static World cluster(int workers, long perSecond) {

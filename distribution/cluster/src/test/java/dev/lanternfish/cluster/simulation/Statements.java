@@ -1,8 +1,5 @@
 package dev.lanternfish.cluster.simulation;
 
-import dev.lanternfish.cluster.protocol.Timing;
-import org.jspecify.annotations.Nullable;
-import dev.lanternfish.cluster.StatementLeases.Voucher;
 import static dev.lanternfish.cluster.protocol.Timing.MILLISECOND;
 import static dev.lanternfish.cluster.protocol.Timing.SECOND;
 
@@ -10,10 +7,13 @@ import dev.lanternfish.cluster.Member.Role;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.cluster.StatementLeases.End;
 import dev.lanternfish.cluster.StatementLeases.Lease;
+import dev.lanternfish.cluster.StatementLeases.Voucher;
+import dev.lanternfish.cluster.protocol.Timing;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.StatementContext;
 import java.time.Instant;
 import java.time.ZoneOffset;
+import org.jspecify.annotations.Nullable;
 
 /** Statements that come and go on each coordinator, and workers that watch their leases. */
 final class Statements {
@@ -124,7 +124,7 @@ final class Statements {
     private boolean ended;
 
     Watch(Node holder, Running statement, @Nullable Voucher voucher) {
- endHeardWithin = voucher == null ? PROBE : PROBE + Timing.HEARTBEAT;
+      endHeardWithin = voucher == null ? PROBE : PROBE + Timing.HEARTBEAT;
       this.holder = holder;
       this.statement = statement;
       this.lease = holder.control.leases().hold(statement.context, voucher, this);

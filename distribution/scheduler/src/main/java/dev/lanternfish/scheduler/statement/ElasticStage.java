@@ -58,8 +58,7 @@ final class ElasticStage {
     this.stage = stage;
     this.outlet = outlet;
     breadth = Breadth.ofStreamed(stage.fragment);
-    yieldsToCalls =
-        stage.kind == Stage.Kind.ELASTIC && statement.isLargeScan();
+    yieldsToCalls = stage.kind == Stage.Kind.ELASTIC && statement.isLargeScan();
     awaitsTurn =
         statement.scanOrder.stream()
             .skip(EARLY_SCANS)

@@ -1,6 +1,5 @@
 package dev.lanternfish.scheduler.statement;
 
-import java.util.function.IntSupplier;
 import dev.lanternfish.calls.StatementCalls;
 import dev.lanternfish.calls.outcomes.StatementOutcomes;
 import dev.lanternfish.cluster.StatementLeases;
@@ -39,6 +38,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 

@@ -121,7 +121,9 @@ public final class Scheduler implements StatementRunner {
     // Large scans have left the crowded ones, which would make those look idle.
     Set<Peer> lastResort = crowded.toLeave(() -> workers);
     return seniority.sort(workers).stream()
-        .sorted(Comparator.<Peer, Boolean>comparing(lastResort::contains).thenComparingInt(worker -> load.count(worker) / LIGHT_LOAD))
+        .sorted(
+            Comparator.<Peer, Boolean>comparing(lastResort::contains)
+                .thenComparingInt(worker -> load.count(worker) / LIGHT_LOAD))
         .toList();
   }
 

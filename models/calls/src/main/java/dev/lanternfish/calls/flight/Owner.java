@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.flight;
 
-import dev.lanternfish.calls.wire.Advance;
 import com.google.common.cache.CacheBuilder;
 import dev.lanternfish.calls.answers.AnswerStore;
 import dev.lanternfish.calls.batch.Delivery;
@@ -12,6 +11,7 @@ import dev.lanternfish.calls.send.Senders;
 import dev.lanternfish.calls.send.Transmitter;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Accounts;
+import dev.lanternfish.calls.wire.Advance;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
@@ -189,7 +189,7 @@ public final class Owner {
     if (open.advance() instanceof Advance advance) {
       accounts.accept(advance, open.statement(), open.site());
     }
-    Flight.Table table = open.substitute() ? substitutions : flights;
+    FlightTable table = open.substitute() ? substitutions : flights;
     link.lanes.put(open.lane(), new InboundLane(open, link, table, loop, flusher));
   }
 

@@ -1,7 +1,6 @@
 package dev.lanternfish.calls.route;
 
 import dev.lanternfish.calls.wire.Advance;
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
@@ -16,6 +15,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
 
 /** The lanes from this node to one owner. */
 final class OwnerLink implements Lane.Wire, Flusher.Flushable {
@@ -47,7 +47,8 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
       long epoch,
       CallSite site,
       Lane.Client client,
-      boolean substitute, @Nullable Advance advance) {
+      boolean substitute,
+      @Nullable Advance advance) {
     Lane lane = new Lane(++lastLane, site, client, this, substitute);
     lanes.put(lane.id, lane);
     send(new Frame.Open(lane.id, epoch, statement, site, substitute, advance));

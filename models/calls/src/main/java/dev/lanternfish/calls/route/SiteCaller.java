@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.route;
 
-import dev.lanternfish.calls.wire.Advance;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -14,6 +13,7 @@ import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.Accounts;
 import dev.lanternfish.calls.spending.Holdup;
 import dev.lanternfish.calls.spending.SiteTally;
+import dev.lanternfish.calls.wire.Advance;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Flusher;
 import dev.lanternfish.calls.wire.Frame;

@@ -156,7 +156,8 @@ final class Substitutes {
 
   private Lane open(OwnerLink substitute) {
     accounts.asks(statement, substitute.owner());
-    return substitute.open(statement, epoch, site, client, true, accounts.advanceFor(statement, site));
+    return substitute.open(
+        statement, epoch, site, client, true, accounts.advanceFor(statement, site));
   }
 
   /** Moves the calls of a lane whose worker is late, as far as there are hedges for them. */

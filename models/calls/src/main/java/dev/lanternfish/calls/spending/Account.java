@@ -1,8 +1,8 @@
 package dev.lanternfish.calls.spending;
 
-import dev.lanternfish.calls.wire.Advance;
 import static com.google.common.base.Preconditions.checkState;
 
+import dev.lanternfish.calls.wire.Advance;
 import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -258,9 +258,10 @@ public final class Account {
   /** Whether a round may pass without its report, since only the figures would be later for it. */
   boolean skipsRound() {
     return (++rounds > QUICK_ROUNDS
-        && rounds % ROUNDS_PER_SLOW_REPORT != 0
-        && ceiling == null
-        && !ended) || rests();
+            && rounds % ROUNDS_PER_SLOW_REPORT != 0
+            && ceiling == null
+            && !ended)
+        || rests();
   }
 
   /**

@@ -1,20 +1,20 @@
 package dev.lanternfish.calls.spending;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
-import dev.lanternfish.cluster.StatementLeases.Voucher;
-import dev.lanternfish.calls.wire.Advance;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.HashMultimap;
+import com.google.common.collect.HashMultiset;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multiset;
 import com.google.common.collect.SetMultimap;
+import dev.lanternfish.calls.wire.Advance;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.cluster.StatementLeases.Voucher;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.StatementContext;
@@ -67,7 +67,7 @@ public final class Accounts {
   private long sequence;
 
   public Accounts(Rpc rpc, Cluster cluster, Loop loop, Ledgers ledgers) {
- this.ledgers = ledgers;
+    this.ledgers = ledgers;
     this.rpc = rpc;
     this.cluster = cluster;
     this.loop = loop;
@@ -105,7 +105,9 @@ public final class Accounts {
 
   /** For a lane that this node opens. Null unless it is the coordinator, and nothing is limited. */
   public @Nullable Advance advanceFor(StatementContext statement, CallSite site) {
+    // An owner that is first asked after this node's settlement would be missed by it.
     return statement.coordinator().equals(rpc.self().name())
+            && !justSettled.contains(statement.id())
         ? ledgers.advanceFor(statement.id(), site)
         : null;
   }

@@ -1,15 +1,14 @@
 package dev.lanternfish.calls.spending;
 
-import dev.lanternfish.core.model.CallSite;
-import dev.lanternfish.cluster.StatementLeases;
-import dev.lanternfish.cluster.Cluster;
-import dev.lanternfish.calls.wire.Advance;
-import org.jspecify.annotations.Nullable;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.google.common.base.Suppliers;
 import com.google.common.cache.CacheBuilder;
+import dev.lanternfish.calls.wire.Advance;
+import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.net.Peer;
@@ -23,6 +22,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The ledgers of the statements that a coordinator runs. One lock guards them all. */
 public final class Ledgers {

@@ -1,14 +1,14 @@
 package dev.lanternfish.calls.spending;
 
-import dev.lanternfish.core.model.ModelSettings;
-import dev.lanternfish.core.model.CallSite;
-import dev.lanternfish.cluster.StatementLeases.Voucher;
-import dev.lanternfish.calls.wire.Advance;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import dev.lanternfish.calls.wire.Advance;
+import dev.lanternfish.cluster.StatementLeases.Voucher;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.StatementContext;
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.wire;
 
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Question;
@@ -27,7 +26,13 @@ public sealed interface Frame {
    *     stored
    * @param advance null unless the asker is the statement's coordinator
    */
-  record Open(int lane, long epoch, StatementContext statement, CallSite site, boolean substitute, @Nullable Advance advance)
+  record Open(
+      int lane,
+      long epoch,
+      StatementContext statement,
+      CallSite site,
+      boolean substitute,
+      @Nullable Advance advance)
       implements ToOwner {}
 
   /** The arguments besides the text, for the lane's asks from here on. */

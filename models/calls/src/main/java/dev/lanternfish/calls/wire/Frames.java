@@ -1,12 +1,11 @@
 package dev.lanternfish.calls.wire;
 
-import com.google.common.cache.CacheLoader;
-import com.google.common.cache.LoadingCache;
-import dev.lanternfish.cluster.StatementLeases.Voucher;
-import org.jspecify.annotations.Nullable;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.CacheLoader;
+import com.google.common.cache.LoadingCache;
+import dev.lanternfish.cluster.StatementLeases.Voucher;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -22,6 +21,7 @@ import io.netty.buffer.ByteBuf;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /** The encoding of frames: a tag, a lane, and the fields in order. */
 public final class Frames {
@@ -82,11 +82,16 @@ public final class Frames {
               long epoch,
               StatementContext statement,
               CallSite site,
-              boolean substitute, Advance advance) ->
-          advance(bytes(
-                  bytes(start(out, Tag.OPEN, lane).writeLong(epoch), JSON.getUnchecked(statement)),
-                  JSON.getUnchecked(site))
-              .writeBoolean(substitute), advance);
+              boolean substitute,
+              Advance advance) ->
+          advance(
+              bytes(
+                      bytes(
+                          start(out, Tag.OPEN, lane).writeLong(epoch),
+                          JSON.getUnchecked(statement)),
+                      JSON.getUnchecked(site))
+                  .writeBoolean(substitute),
+              advance);
       case Frame.Options(int lane, Question question) ->
           bytes(start(out, Tag.OPTIONS, lane), JSON.getUnchecked(question));
       case Frame.Withdraw(int lane, int id) -> start(out, Tag.WITHDRAW, lane).writeInt(id);
@@ -133,7 +138,8 @@ public final class Frames {
               in.readLong(),
               Json.read(bytes(in), StatementContext.class),
               site(bytes(in)),
-              in.readBoolean(), advance(in));
+              in.readBoolean(),
+              advance(in));
       case OPTIONS -> new Frame.Options(lane, Json.read(bytes(in), Question.class));
       case WITHDRAW -> new Frame.Withdraw(lane, in.readInt());
       case RECALL -> new Frame.Recall(lane, in.readInt());

@@ -34,7 +34,9 @@ class AdvanceTest extends Simulated {
   @Test
   void aStatementWithABudgetGetsNone() {
     world.network.lost = Set.of(REPORT);
-    query("new").with(run -> run.budget = new ModelSettings.Budget(500, Long.MAX_VALUE, 1e9)).start();
+    query("new")
+        .with(run -> run.budget = new ModelSettings.Budget(500, Long.MAX_VALUE, 1e9))
+        .start();
     world.time.run(3);
     assertThat(gateway.arrivals).isEmpty();
   }
@@ -75,11 +77,12 @@ class AdvanceTest extends Simulated {
     assertThat(query.seconds).isLessThan(2.5);
   }
 
-  /** The lease outlasts the settlement here, as it does until an owner's next renewal. */
+  /** The lease outlasts the settlement, as a vouched one does. An owner that asks gets nothing. */
   @Test
   void whateverIsSentIsCountedThoughTheSettlementOvertakesTheCalls() {
-    for (int seed = 0; seed < 20; seed++) {
+    for (int seed = 0; seed < 60; seed++) {
       start(seed, 8, new Quota(60_000, 0, 0, 0));
+      world.network.lost = Set.of(REPORT);
       world.network.bytesPerSecond = seed % 2 == 0 ? 20_000 : 1e9;
       Run query = query("new").start();
       world.time.run(world.time.random.nextDouble(0.1));

@@ -1,7 +1,7 @@
 package dev.lanternfish.engine.activity;
 
-import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Maps;
 import dev.lanternfish.catalog.CatalogView;
@@ -173,7 +173,8 @@ public final class Admission {
     Set<Applicant> placedBefore = placed;
     placed = all.stream().filter(Applicant::isPlaced).collect(toSet());
     all.removeIf(each -> !each.lacksPlace());
-    if (placed.containsAll(placedBefore) && all.stream().noneMatch(each -> round || !each.isHeld())) {
+    if (placed.containsAll(placedBefore)
+        && all.stream().noneMatch(each -> round || !each.isHeld())) {
       return;
     }
     boolean decided =

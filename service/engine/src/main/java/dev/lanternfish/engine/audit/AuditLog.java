@@ -169,7 +169,9 @@ public final class AuditLog {
     return keepStandIn(pending, standIn, kept::add);
   }
 
-  /** The same for one that is not needed before a model has answered. It may share a later write. */
+  /**
+   * The same for one that is not needed before a model has answered. It may share a later write.
+   */
   public CompletableFuture<@Nullable Void> keepStandInUnhurried(
       PendingRecord pending, AuditRecord standIn) {
     return keepStandIn(pending, standIn, kept::addUnhurried);

@@ -1,9 +1,10 @@
 package dev.lanternfish.engine.audit;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import java.time.Duration;
+
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.audit.AuditRecord.Field;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;

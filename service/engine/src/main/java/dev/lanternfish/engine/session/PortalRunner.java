@@ -405,13 +405,13 @@ final class PortalRunner {
     StatementScope scope =
         start(requireNonNull(portal.tracked()), statement, portal.parameters(), names);
     if (!session.hasNewestCatalog()) {
-    transaction
-        .snapshot()
-        .preview(
-            scope,
-            statement,
-            (binder, query) -> binder.bind(query, portal.parameters()),
-            scope.tracked()::expectNeeds);
+      transaction
+          .snapshot()
+          .preview(
+              scope,
+              statement,
+              (binder, query) -> binder.bind(query, portal.parameters()),
+              scope.tracked()::expectNeeds);
     }
     Result result = dispatcher.run(scope, statement, maxRows);
     if (result instanceof Result.Rows rows) {
