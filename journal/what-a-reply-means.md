@@ -25,7 +25,7 @@ The generated test then found that rows which a gateway turns away gave no reaso
 
 The requested name is often not the one in the reply, so refusing all others would break every Azure deployment. Probes decide instead.
 
-- **Replies are held, not bought again.** A worker's first wave can be thousands of requests. The request simply counts as open until the probes are back, so shared calls need nothing new. A cancel loses them, as it does any open request ([Z5272](bugs/Z5272-held-replies-are-lost-at-a-cancel.md)).
+- **Replies are held, not bought again.** A worker's first wave can be thousands of requests. The request simply counts as open until the probes are back, so shared calls need nothing new. After a cancel they wait in the worker for the next statement with the same calls, which then sends the probes ([Z5272](bugs/fixed/Z5272-held-replies-are-lost-at-a-cancel.md)). Letting them vote at the cancel was simpler, but would store a guardrail's notices if it had blocked all of a small query's rows.
 - **A name is learned once.** If probes could agree again, they would agree on the fallback whenever it answered everything, which is the case to catch.
 - **Agreement is a lead, not a run.** Three equal probes in a row come by chance from a stand-in that writes a quarter of the replies. A name needs a lead of 4 over all others, or of 10 once two names have been seen. These figures come from the odds of a random walk.
 - **`served_as` turns learning off.** Otherwise nothing could protect a worker that starts while a fallback answers everything.

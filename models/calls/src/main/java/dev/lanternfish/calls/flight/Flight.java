@@ -304,6 +304,11 @@ final class Flight implements Pursuit {
     }
 
     @Override
+    protected CallKey key() {
+      return key;
+    }
+
+    @Override
     protected int keptBytes() {
       return requireNonNull(text).length();
     }

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.request;
 
+import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.input.Input;
 import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.gateway.provider.Prompt;
@@ -133,6 +134,8 @@ public abstract class Call extends Chain.Element<Call> {
   final boolean failedAt(String gateway) {
     return unconfirmed != null && unconfirmed.gateway().equals(gateway);
   }
+
+  protected abstract CallKey key();
 
   /** The length of {@link #text}. */
   protected abstract int keptBytes();

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.request;
 
+import java.util.LinkedHashSet;
+import java.util.SequencedSet;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import dev.lanternfish.calls.wire.Loop;
@@ -36,11 +38,40 @@ final class NameCheck {
 
   private record Held(Outcome.Answered reply, long at) {}
 
+  /** An earlier statement's reply, which stands in for a call's request. */
+  private final class Claim implements Call.Carrier {
+    final Call call;
+    final UnclaimedReplies.Reply reply;
+
+    Claim(Call call, UnclaimedReplies.Reply reply) {
+      this.call = call;
+      this.reply = reply;
+    }
+
+    @Override
+    public void release() {
+      claims.remove(this);
+    }
+
+    /** A call that gets no answer goes back to its queue. */
+    void end() {
+      if (claims.remove(this)) {
+        if (served.admits(reply.signature(), model)) {
+          call.answered(reply.value(), reply.signature().name(), 0);
+        } else if (isUndecided()) {
+          served.unclaimed.put(call.key(), reply);
+        }
+        call.cameBack(this);
+      }
+    }
+  }
+
   private final Model model;
   private final ServedName served;
   private final Loop loop;
   private final NameVotes votes = new NameVotes();
   private final Map<CallGroup, Held> held = new LinkedHashMap<>();
+  private final SequencedSet<Claim> claims = new LinkedHashSet<>();
 
   /** Those of held replies, which vote only if the gateway refuses probes. */
   private final List<Signature> reserveVoters = new ArrayList<>();
@@ -72,10 +103,30 @@ final class NameCheck {
     return true;
   }
 
+  /** Says whether the call waits for a reply that an earlier statement paid for. */
+  boolean claims(Call call, long now) {
+    if (!(served.unclaimed.take(call.key(), model, now) instanceof UnclaimedReplies.Reply reply)) {
+      return false;
+    }
+    var claim = new Claim(call, reply);
+    claims.add(claim);
+    votes.note(reply.signature());
+    reserveVoters.add(reply.signature());
+    call.departed(claim, now);
+    if (!isUndecided()) {
+      loop.execute(this::releaseIfDecided);
+    }
+    return true;
+  }
+
+  private boolean repliesWait() {
+    return !held.isEmpty() || !claims.isEmpty();
+  }
+
   /** The outcome, unless it is another's answer. */
   Outcome screen(CallGroup group, Outcome outcome) {
     if (group.isProbe()
-        && !held.isEmpty()
+        && repliesWait()
         && (outcome instanceof Outcome.Unexplained || outcome instanceof Outcome.BadInput)) {
       reserveVoters.forEach(votes::add);
       reserveVoters.clear();
@@ -86,7 +137,7 @@ final class NameCheck {
       failedProbes += group.isProbe() && !(outcome instanceof Outcome.Reworded) ? 1 : 0;
       return outcome;
     }
-    if (group.isProbe() && (!isOwn(reply) || !held.isEmpty())) {
+    if (group.isProbe() && (!isOwn(reply) || repliesWait())) {
       // A gateway may send long requests to another model.
       if (group.textBytes <= ProbeText.USUAL_BYTES) {
         vote(reply.signature());
@@ -150,17 +201,17 @@ final class NameCheck {
 
   /** At least how many more probes the held replies, or batches, wait for. */
   int probesWanted() {
-    if (held.isEmpty() ? !batchesWait() : !isUndecided()) {
+    if (repliesWait() ? !isUndecided() : !batchesWait()) {
       return 0;
     }
     // Most gateways use the model's own name, which one reply shows.
-    return held.isEmpty() && probes == 0 ? 1 : Math.min(votes.missing(), MOST_PROBES - probes);
+    return !repliesWait() && probes == 0 ? 1 : Math.min(votes.missing(), MOST_PROBES - probes);
   }
 
   /** A probe that it wants is outside the budget, which may have room only for the rows. */
   void exemptFromBudget(CallGroup probe) {
     probe.isFree = probesWanted() > 0 && freeProbesSent < MOST_PROBES;
-    probe.freesReplies = probe.isFree && !held.isEmpty();
+    probe.freesReplies = probe.isFree && repliesWait();
   }
 
   void sent(CallGroup group) {
@@ -169,6 +220,9 @@ final class NameCheck {
 
   /** Another site's replies can decide it too. */
   void releaseIfDecided() {
+    if (!isUndecided()) {
+      endClaims();
+    }
     while (!held.isEmpty() && !isUndecided()) {
       CallGroup group = held.keySet().iterator().next();
       if (held.remove(group) instanceof Held(Outcome.Answered reply, long at)) {
@@ -177,13 +231,31 @@ final class NameCheck {
     }
   }
 
-  /** Gives the held replies up, so that their calls are sent again. */
+  private void endClaims() {
+    while (!claims.isEmpty()) {
+      claims.getFirst().end();
+    }
+  }
+
+  /** Leaves the held replies to a later statement, and their calls without an answer. */
   void abortHeld() {
+    held.forEach(
+        (group, waiting) -> {
+          if (group.parts.size() == 1
+              && group.check == null
+              && !Replies.isCutShort(group, waiting.reply())
+              && waiting.reply().results().getFirst() instanceof Result.Value value) {
+            served.unclaimed.put(
+                group.calls.getFirst().key(),
+                new UnclaimedReplies.Reply(model, waiting.reply().signature(), value, waiting.at()));
+          }
+        });
+    endClaims();
     List.copyOf(held.keySet()).forEach(CallGroup::abort);
   }
 
   void closed(CallGroup group) {
-    if (!held.isEmpty()) {
+    if (repliesWait()) {
       held.remove(group);
     } else {
       reserveVoters.clear();

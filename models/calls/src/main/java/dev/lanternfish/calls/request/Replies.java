@@ -312,7 +312,7 @@ final class Replies {
   }
 
   /** A reply that fills a cap of our own choosing may not be the whole answer, whatever it says. */
-  private static boolean isCutShort(CallGroup group, Outcome outcome) {
+  static boolean isCutShort(CallGroup group, Outcome outcome) {
     return group.hasLowerCap()
         && (outcome.usage().outputTokens() >= group.load().cap()
             || !(outcome instanceof Outcome.Answered answered)

@@ -166,6 +166,15 @@ final class RouteQueue
     return inUse && model.hasBatches() && names.awaitsName(now);
   }
 
+  /** Says whether it has a reply for the call, which an earlier statement paid for. */
+  boolean claims(Call call, long now) {
+    boolean claimed = inUse && names.claims(call, now);
+    if (claimed) {
+      wake();
+    }
+    return claimed;
+  }
+
   Stream<String> learnedName() {
     return Stream.ofNullable(remote.servedName(model).learned(model));
   }

@@ -9,6 +9,8 @@ import org.jspecify.annotations.Nullable;
  * known, a reply under any other name is a stand-in's, however many there are.
  */
 public final class ServedName {
+  final UnclaimedReplies unclaimed = new UnclaimedReplies();
+
   private boolean usesOwnName;
   private boolean batchesUseOwnName;
   private boolean hasGoneUnnamed;

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.request;
 
+import dev.lanternfish.core.model.ModelSettings;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
 
@@ -221,6 +222,13 @@ public final class SiteQueue {
     }
     call.queuedAt = now;
     calls.move(call, call.isUnderWay() ? Call.State.SENT : Call.State.QUEUED);
+    if (call.state == Call.State.QUEUED && account.statement().models().cache() != ModelSettings.Cache.OFF) {
+      for (RouteQueue route : routes.all()) {
+        if (route.claims(call, now)) {
+          return;
+        }
+      }
+    }
     // A longer queue is in the fair queue already, or waits for something that the tick retries.
     int backlog = backlog();
     for (RouteQueue route : routes.all()) {

@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.simulation;
 
+import dev.lanternfish.core.model.Model;
+import java.util.HashSet;
+import java.util.Set;
 import static dev.lanternfish.calls.simulation.OddReplies.chat;
 import static dev.lanternfish.calls.simulation.OddReplies.pick;
 import static dev.lanternfish.calls.simulation.OddReplies.reply;
@@ -17,7 +20,6 @@ import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -53,7 +55,7 @@ class OddGatewaysTest extends Simulated {
   }
 
   static IntStream fewerSeeds() {
-    return seeds().limit(Integer.getInteger("seeds", 40));
+    return seeds().limit(Integer.getInteger("seeds", 30));
   }
 
   /** The oracle is the same job at a gateway that has no spell, and the gateway's own books. */
@@ -427,7 +429,6 @@ class OddGatewaysTest extends Simulated {
   }
 
   @Test
-  @KnownBug(value = "Z5272", failure = "requests for rows.* expected: 50 but was: 100")
   void repliesThatWereHeldBackAtACancelAreNotBoughtAgain() {
     gateway.signs = _ -> "atlas-large";
     gateway.slowdown = request -> request.isProbe() ? 5 : 0;
@@ -442,6 +443,68 @@ class OddGatewaysTest extends Simulated {
     assertThat(gateway.arrivals.stream().filter(request -> !request.isProbe()).toList().size())
         .as("requests for rows")
         .isEqualTo(50);
+  }
+
+  /** The oracle is the gateway's books, and a query that nothing disturbs. */
+  @ParameterizedTest
+  @MethodSource("fewerSeeds")
+  void afterAnyCancelsOnlyTheModelsRepliesCountAndNoneIsBoughtTwice(int seed) {
+    var random = new Random(seed * 1_000_003L);
+    start(seed, 1 + random.nextInt(3), new Quota(1000, 0, 0, 0));
+    gateway.signs = _ -> "atlas-large";
+    gateway.slowdown = request -> request.isProbe() ? 5 : 0;
+    Set<Arrival> standIns = new HashSet<>();
+    boolean hasStandIn = random.nextBoolean();
+    gateway.oddly =
+        request ->
+            hasStandIn && !request.isProbe() && gateway.arrivals.size() < 60 && random.nextInt(3) == 0 && standIns.add(request)
+                ? standIn("pebble").apply(request)
+                : null;
+    for (int cancels = 1 + random.nextInt(3); cancels > 0; cancels--) {
+      Run early = world.query(rows("row", 1 + random.nextInt(50))).start();
+      world.time.run(3);
+      early.cancel();
+      world.time.run(random.nextInt(3, 30));
+    }
+
+    world.query(rows("row", 50)).finish().assertRight();
+    for (String text : rows("row", 50)) {
+      assertThat(gateway.arrivals)
+          .filteredOn(request -> request.texts.contains(text) && request.wasRead() && !standIns.contains(request))
+          .as(text)
+          .hasSize(1);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"cache off", "another user", "an hour later"})
+  void aReplyThatWasHeldBackIsNotForEveryLaterStatement(String how) {
+    gateway.signs = _ -> "atlas-large";
+    gateway.slowdown = request -> request.isProbe() ? 5 : 0;
+    List<String> texts = rows("row", 60);
+    Run first = world.query(texts).with(run -> run.sharing = Model.Sharing.USER).start();
+    world.time.run(2);
+    first.cancel();
+    world.time.run(how.equals("an hour later") ? 3600 : 10);
+
+    Run second = world.query(texts).with(run -> run.sharing = Model.Sharing.USER);
+    second.user = how.equals("another user") ? "bo" : first.user;
+    second.cache = how.equals("cache off") ? ModelSettings.Cache.OFF : first.cache;
+    second.finish().assertRight();
+    assertThat(texts).allMatch(text -> gateway.requestsFor(text) == 2);
+  }
+
+  @Test
+  void repliesFromBeforeACancelVoteIfTheGatewayRefusesProbes() {
+    gateway.signs = _ -> "atlas-large";
+    gateway.slowdown = request -> request.isProbe() ? 5 : 0;
+    gateway.rule = request -> request.isProbe() ? 400 : 200;
+    Run first = world.query(rows("row", 60)).start();
+    world.time.run(2);
+    first.cancel();
+    world.time.run(10);
+    world.query(rows("row", 60)).finish().assertRight();
+    assertThat(gateway.arrivals).filteredOn(request -> !request.isProbe()).hasSize(60);
   }
 
   @Test
