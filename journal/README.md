@@ -20,7 +20,7 @@ These entries keep their measurements and lessons, but the code no longer works 
 | [The second night](second-night.md) | Refreshing every view by its pieces | [A refresh by rows](refresh-by-rows.md) |
 | [Row identity](row-identity.md) | Its keys for random answers | [One key for random answers](one-key-for-random-answers.md) |
 | [Files that count as loaded](files-that-count-as-loaded.md), [later loads](later-loads.md), [loading once](loading-once.md) | Inferring which files wait, and each pattern's columns | [Which files a load takes](which-files-load.md); [columns by name](columns-by-name.md) |
-| [Hidden rows](hidden-rows.md), [what users learn of each other](what-users-learn-of-each-other.md) | The analysis of missing answers; sharing answers by default | [Behind a barrier](behind-a-barrier.md); [whose answers](whose-answers.md), [token logins](token-logins.md) |
+| [Hidden rows](hidden-rows.md), [what users learn of each other](what-users-learn-of-each-other.md) | The analysis of missing answers; sharing answers by default | [Behind a barrier](behind-a-barrier.md); [whose answers](whose-answers.md), [token logins](token-logins.md), [releasing a column](released-columns.md) |
 
 ## Taken before the first line of code
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.sql;
 
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
@@ -143,6 +144,14 @@ public interface BinderCatalog {
   default BinderCatalog insideFunction(UserFunction function) {
     return this;
   }
+
+  /** Takes note of the term that a call has become, and returns the one to use for it. */
+  default Term noteResult(UserFunction function, Term result) {
+    return result;
+  }
+
+  /** Takes note that a term over rows has been rewritten as one over groups. */
+  default void noteCopy(Term original, Term copy) {}
 
   /** What the expression of a {@link CatalogFunction.Inlined} sees. */
   default BinderCatalog insideCatalogFunction(String name) {

@@ -1,5 +1,9 @@
 package dev.lanternfish.catalog;
 
+import java.util.List;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Sets;
 import java.util.HashSet;
 import java.util.Optional;
@@ -13,8 +17,10 @@ import java.util.function.Predicate;
  *
  * @param relation the oid of the column's table
  * @param origin the column that it was set on, for messages
+ * @param releases the columns whose values it holds, if each of them had a {@link ColumnRelease}
  */
-public record ColumnRule(String columnId, int relation, String origin, Set<String> models) {
+public record ColumnRule(String columnId, int relation, String origin, Set<String> models,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> releases) {
   public static final Keyspace<ColumnRule> KEYSPACE = Keyspace.of("column-rule", ColumnRule.class);
 
   private static final String BY_NAME = "name/";
@@ -57,13 +63,28 @@ public record ColumnRule(String columnId, int relation, String origin, Set<Strin
 
   /** What is left once a column also holds values that are under another rule. */
   public ColumnRule and(ColumnRule other) {
-    return other.models.containsAll(models)
-        ? this
-        : new ColumnRule(
-            columnId,
-            relation,
-            other.origin,
-            new TreeSet<>(Sets.intersection(models, other.models)));
+    return new ColumnRule(
+        columnId,
+        relation,
+        other.models.containsAll(models) ? origin : other.origin,
+        new TreeSet<>(Sets.intersection(models, other.models)),
+        releases.isEmpty() || other.releases.isEmpty()
+            ? Set.of()
+            : new TreeSet<>(Sets.union(releases, other.releases)));
+  }
+
+  public ColumnRule withReleases(Set<String> columns) {
+    return new ColumnRule(columnId, relation, origin, models, columns);
+  }
+
+  /** The oid of the function that still releases all the columns whose values it holds. */
+  public Optional<Integer> releaser(CatalogView catalog) {
+    List<Optional<Integer>> functions =
+        releases.stream()
+            .map(id -> catalog.get(ColumnRelease.KEYSPACE, id).map(ColumnRelease::function))
+            .distinct()
+            .toList();
+    return functions.size() == 1 ? functions.getFirst() : Optional.empty();
   }
 
   /** Adds this rule to any that its column has. */
@@ -76,7 +97,7 @@ public record ColumnRule(String columnId, int relation, String origin, Set<Strin
   }
 
   public ColumnRule on(String otherColumnId, int otherRelation) {
-    return new ColumnRule(otherColumnId, otherRelation, origin, models);
+    return new ColumnRule(otherColumnId, otherRelation, origin, models, releases);
   }
 
   /** Removes the rules of the tables that nothing can read any more. */
@@ -85,6 +106,9 @@ public record ColumnRule(String columnId, int relation, String origin, Set<Strin
     catalog.list(Keyspace.RELATIONS).forEach(relation -> readable.add(relation.oid()));
     catalog.list(DroppedRelation.KEYSPACE).forEach(relation -> readable.add(relation.oid()));
     removeIf(catalog, rule -> !readable.contains(rule.relation));
+    Set<String> inUse = new HashSet<>();
+    catalog.list(KEYSPACE).forEach(rule -> inUse.addAll(rule.releases));
+    ColumnRelease.removeIf(catalog, release -> !readable.contains(release.relation()) && !inUse.contains(release.columnId()));
     catalog.list(Retyped.KEYSPACE).stream()
         .filter(column -> !readable.contains(column.relation))
         .forEach(column -> catalog.remove(Retyped.KEYSPACE, column.columnId));

@@ -14,6 +14,9 @@ public record DroppedRelation(int oid, Access access, Instant dropped) {
   public static void drop(CatalogView catalog, RelationEntry relation) {
     catalog.remove(Keyspace.RELATIONS, relation.key());
     Provenance.forget(catalog, relation);
+    if (relation.routine().isPresent()) {
+      ColumnRelease.endFor(catalog, relation.oid());
+    }
     if (!relation.temporary()) {
       new DroppedRelation(relation.oid(), relation.access(), Instant.now()).put(catalog);
     }

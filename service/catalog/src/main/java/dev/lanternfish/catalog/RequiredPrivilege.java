@@ -260,6 +260,29 @@ public sealed interface RequiredPrivilege {
     }
   }
 
+  /** To use a function's result as free of a column's rule. */
+  record Released(String columnId, int function) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      if (catalog.get(ColumnRule.KEYSPACE, columnId).orElse(null) instanceof ColumnRule rule
+          && !rule.releaser(catalog).equals(Optional.of(function))) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "column %s is no longer released by the function that this statement calls".formatted(rule.origin()));
+      }
+    }
+  }
+
+  /** To send a function's result to a model, which needs either of these. */
+  record SendReleased(SendColumn raw, Released released) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      if (!released.isMet(catalog, user)) {
+        raw.check(catalog, user);
+      }
+    }
+  }
+
   /**
    * What the query of a view needs, and so its owner. Only one who may share lends it to the
    * reader.

@@ -1,5 +1,6 @@
 package dev.lanternfish.planner.algebra;
 
+import java.util.function.Predicate;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -53,12 +54,17 @@ public final class ColumnLineage {
   }
 
   public Set<StoredColumn> of(Term value) {
+    return of(List.of(value), _ -> false);
+  }
+
+  /** The columns that reach any of the values by a way that passes through no such term. */
+  public Set<StoredColumn> of(List<Term> values, Predicate<Term> isBarrier) {
     Set<StoredColumn> found = new LinkedHashSet<>();
     Set<Term> visited = Sets.newIdentityHashSet();
-    Deque<Term> unvisited = new ArrayDeque<>(List.of(value));
+    Deque<Term> unvisited = new ArrayDeque<>(values);
     while (!unvisited.isEmpty()) {
       Term term = unvisited.remove();
-      if (!visited.add(term)) {
+      if (!visited.add(term) || isBarrier.test(term)) {
         continue;
       }
       unvisited.addAll(valuesIn(term));

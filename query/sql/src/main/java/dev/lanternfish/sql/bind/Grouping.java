@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.bind;
 
+import java.util.function.BiConsumer;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -99,13 +100,13 @@ final class Grouping {
   }
 
   /** A column as a subquery in the select list or HAVING sees it. */
-  Term fromSubquery(Term column, Source source) {
+  Term fromSubquery(Term column, Source source, BiConsumer<Term, Term> onCopy) {
     return substitute(
-        column, keyVariables, columnNames(source), name -> ungroupedInSubquery = name);
+        column, keyVariables, columnNames(source), name -> ungroupedInSubquery = name, onCopy);
   }
 
   /** What rewrites a term over input rows as one over groups. */
-  UnaryOperator<Term> overGroups(Source source) {
+  UnaryOperator<Term> overGroups(Source source, BiConsumer<Term, Term> onCopy) {
     if (!isGrouped()) {
       return UnaryOperator.identity();
     }
@@ -115,7 +116,7 @@ final class Grouping {
           "subquery uses ungrouped column \"" + ungroupedInSubquery + "\" from outer query");
     }
     Map<Term, String> columns = columnNames(source);
-    return term -> substitute(term, keyVariables, columns, Grouping::refuseUngrouped);
+    return term -> substitute(term, keyVariables, columns, Grouping::refuseUngrouped, onCopy);
   }
 
   private static void refuseUngrouped(String column) {
@@ -126,7 +127,7 @@ final class Grouping {
   }
 
   private Term substitute(
-      Term term, List<Variable> forKeys, Map<Term, String> columns, Consumer<String> onUngrouped) {
+      Term term, List<Variable> forKeys, Map<Term, String> columns, Consumer<String> onUngrouped, BiConsumer<Term, Term> onCopy) {
     int key = Draws.indexAmong(keys, term);
     if (key >= 0 && !isConstant(term)) {
       return forKeys.get(key);
@@ -134,9 +135,11 @@ final class Grouping {
     if (term instanceof Variable && columns.containsKey(term)) {
       onUngrouped.accept(columns.get(term));
     }
-    return term instanceof Term.Subquery(var kind, Rel query, Term value)
-        ? new Term.Subquery(kind, query, substitute(value, forKeys, columns, onUngrouped))
-        : term.mapArguments(argument -> substitute(argument, forKeys, columns, onUngrouped));
+    Term copy = term instanceof Term.Subquery(var kind, Rel query, Term value)
+        ? new Term.Subquery(kind, query, substitute(value, forKeys, columns, onUngrouped, onCopy))
+        : term.mapArguments(argument -> substitute(argument, forKeys, columns, onUngrouped, onCopy));
+    onCopy.accept(term, copy);
+    return copy;
   }
 
   /** Such a term keeps its value in every grouping set, even one that lacks an equal key. */
@@ -196,7 +199,7 @@ final class Grouping {
     List<Term> arguments = new ArrayList<>(call.arguments());
     arguments
         .subList(1, arguments.size())
-        .replaceAll(term -> substitute(term, copies, Map.of(), _ -> {}));
+        .replaceAll(term -> substitute(term, copies, Map.of(), _ -> {}, (_, _) -> {}));
     return new Rel.AggregateValue(
         call.variable(),
         call.function(),

@@ -51,7 +51,7 @@ record Scope(
       BinderCatalog catalog, String function, List<String> names, List<Term> arguments) {
     UnaryOperator<Term> forSubquery = UnaryOperator.identity();
     if (clause.followsGrouping()) {
-      forSubquery = term -> level.grouping().fromSubquery(term, source);
+      forSubquery = term -> level.grouping().fromSubquery(term, source, catalog::noteCopy);
     } else if (outer == null && environment.parameters() instanceof Parameters.Arguments callers) {
       forSubquery = callers.forSubquery();
     }
@@ -216,7 +216,7 @@ record Scope(
     owner.level.noteReference(true);
     Term value = findings().read(field);
     return owner != this && owner.clause.followsGrouping()
-        ? owner.level.grouping().fromSubquery(value, owner.source)
+        ? owner.level.grouping().fromSubquery(value, owner.source, environment.catalog()::noteCopy)
         : value;
   }
 

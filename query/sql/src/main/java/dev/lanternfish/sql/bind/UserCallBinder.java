@@ -101,6 +101,7 @@ final class UserCallBinder {
     Term value = keys.get(match);
     if (value == null || (scope.clause() == Clause.GROUP_BY && Typing.draws(value))) {
       value = inline(match, (body, inside) -> result(inside.bind(body), definition, typing));
+      value = scope.environment().catalog().noteResult(match.function(), value);
     }
     if (scope.clause() == Clause.GROUP_BY) {
       keys.put(match, value);

@@ -1,5 +1,10 @@
 package dev.lanternfish.sql.parse;
 
+import dev.lanternfish.core.SqlState;
+import org.jspecify.annotations.Nullable;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.List;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.sql.parse.ExpressionParser.Precedence;
@@ -66,7 +71,34 @@ final class ColumnParser {
     }
   }
 
-  Alteration alteration() {
+  /** One action, which may set several of a column's options. */
+  List<Alteration> alterations() {
+    if (!action("alter")) {
+      return List.of(alteration());
+    }
+    String name = tokens.name();
+    Map<String, @Nullable String> options = new TreeMap<>();
+    if (tokens.at("set", "(") && tokens.accept("set")) {
+      options.putAll(OptionParser.options(tokens));
+    } else if (tokens.accept("reset")) {
+      tokens.parenthesized(() -> tokens.list(tokens::label)).forEach(option -> options.put(option, null));
+    } else {
+      return List.of(alterColumn(name));
+    }
+    // In this order a rule comes before its release.
+    return options.entrySet().stream().map(option -> columnOption(name, option.getKey(), option.getValue())).toList();
+  }
+
+  private static Alteration columnOption(String column, String option, @Nullable String value) {
+    return switch (option) {
+      case "models" -> new Alteration.SetColumnModels(column, value);
+      case "released_by" -> new Alteration.SetColumnRelease(column, value);
+      default -> throw new SqlException(SqlState.INVALID_PARAMETER_VALUE,
+ "a column has no option \"%s\", only models and released_by".formatted(option));
+    };
+  }
+
+  private Alteration alteration() {
     if (tokens.accept("rename", "to")) {
       return new Alteration.Rename(tokens.name());
     }
@@ -95,9 +127,6 @@ final class ColumnParser {
       return new Alteration.DropColumn(
           name, ifExists, !tokens.accept("restrict") && tokens.accept("cascade"));
     }
-    if (action("alter")) {
-      return alterColumn(tokens.name());
-    }
     tokens.refuseAny(
         Keywords.words(
             "set reset enable disable attach detach cluster inherit replica validate immutable stable volatile strict security cost parallel called returns leakproof"),
@@ -124,14 +153,6 @@ final class ColumnParser {
     boolean notNull = tokens.accept("set", "not", "null");
     if (notNull || tokens.accept("drop", "not", "null")) {
       return new Alteration.SetNotNull(name, notNull);
-    }
-    if (tokens.accept("reset", "(", "models", ")")) {
-      return new Alteration.SetColumnModels(name, null);
-    }
-    if (tokens.accept("set", "(", "models", "=")) {
-      String models = OptionParser.value(tokens);
-      tokens.expect(")");
-      return new Alteration.SetColumnModels(name, models);
     }
     tokens.accept("set", "data");
     tokens.expect("type");

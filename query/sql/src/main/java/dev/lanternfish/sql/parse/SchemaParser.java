@@ -162,7 +162,7 @@ final class SchemaParser {
       tokens.accept("only");
       return Optional.of(
           new SchemaStatement.AlterRelation(
-              kind, name.get(), ifExists, tokens.list(columns::alteration)));
+              kind, name.get(), ifExists, tokens.list(columns::alterations).stream().flatMap(List::stream).toList()));
     }
     return Optional.empty();
   }

@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.parse;
 
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.Mention;
@@ -112,6 +113,12 @@ public final class StatementParser {
   public static TypeName parseType(String sql) {
     StatementParser parser = new StatementParser(sql);
     return parser.toEnd(TypeParser.type(parser.tokens));
+  }
+
+  /** The whole text as a function's name, with or without its parameters. */
+  public static QualifiedName parseSignature(String sql) {
+    StatementParser parser = new StatementParser(sql);
+    return parser.toEnd(FunctionParser.signature(parser.tokens));
   }
 
   private <T> T toEnd(T parsed) {

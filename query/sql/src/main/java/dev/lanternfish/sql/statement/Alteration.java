@@ -25,6 +25,9 @@ public sealed interface Alteration {
   /** {@code ALTER COLUMN name SET (models = 'a, b')}, or with null, RESET. */
   record SetColumnModels(String name, @Nullable String models) implements Alteration {}
 
+  /** {@code ALTER COLUMN name SET (released_by = 'function')}, or with null, RESET. */
+  record SetColumnRelease(String name, @Nullable String function) implements Alteration {}
+
   record SetOptions(Map<String, String> options) implements Alteration {}
 
   record ResetLocations() implements Alteration {}

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.admin;
 
+import dev.lanternfish.catalog.ColumnRelease;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.DefaultPrivileges;
@@ -34,6 +35,9 @@ final class Ownership {
           catalog.require(Keyspace.ROLES, heir);
           UnaryOperator<Access> handOn =
               access -> access.owner().equals(role) ? access.withOwner(heir) : access;
+          catalog.list(Keyspace.RELATIONS).stream()
+              .filter(each -> !handOn.apply(each.access()).owner().equals(each.access().owner()))
+              .forEach(each -> ColumnRelease.endFor(catalog, each.oid()));
           changeAll(catalog, handOn);
           JobOwners.reassign(catalog, role, heir);
         });

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.ddl;
 
+import dev.lanternfish.catalog.ColumnRelease;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
@@ -118,6 +119,7 @@ public final class TableAlterations {
       }
       case Alteration.SetColumnType set -> setType(set);
       case Alteration.SetColumnModels set -> setModels(set);
+      case Alteration.SetColumnRelease set -> setRelease(set.name(), set.function());
       case Alteration.SetOptions set -> set.options().forEach(this::setOption);
       case Alteration.ResetLocations _ -> {
         if (!relation.isOutside()) {
@@ -170,7 +172,13 @@ public final class TableAlterations {
   }
 
   private void setOwner(String owner) {
-    scope.change(catalog -> catalog.require(Keyspace.ROLES, owner));
+    scope.change(
+        catalog -> {
+          catalog.require(Keyspace.ROLES, owner);
+          if (!catalog.latest(relation).access().owner().equals(owner)) {
+            ColumnRelease.endFor(catalog, relation.oid());
+          }
+        });
     scope.changeRelation(relation, entry -> entry.withAccess(entry.access().withOwner(owner)));
   }
 
@@ -264,6 +272,18 @@ public final class TableAlterations {
     }
   }
 
+  private void setRelease(String column, @Nullable String function) {
+    if (relation.body() instanceof RelationEntry.Stored) {
+      scope.transaction().changeTables().relyOnColumns(relation.tableName());
+    }
+    String id = columnId(column);
+    if (function == null) {
+      scope.change(catalog -> ColumnReleases.reset(catalog, id));
+    } else {
+      ColumnReleases.set(scope, relation, id, function);
+    }
+  }
+
   /**
    * Registers a catalog's table, and gives the keys of a column's rule, by its id and by its name.
    */
@@ -305,9 +325,11 @@ public final class TableAlterations {
                     Splitter.on(',').trimResults().omitEmptyStrings().splitToList(written));
             models.forEach(model -> catalog.require(Keyspace.MODELS, model));
             String origin = relation.name() + "." + set.name();
+            Set<String> releases = catalog.get(ColumnRule.KEYSPACE, id).map(ColumnRule::releases).orElse(Set.of());
             catalog.put(
-                ColumnRule.KEYSPACE, id, new ColumnRule(id, relation.oid(), origin, models));
+                ColumnRule.KEYSPACE, id, new ColumnRule(id, relation.oid(), origin, models, releases));
           } else if (catalog.contains(ColumnRule.KEYSPACE, id)) {
+            ColumnReleases.reset(catalog, id);
             catalog.remove(ColumnRule.KEYSPACE, id);
           }
         });

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import java.util.function.Predicate;
+import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import dev.lanternfish.catalog.CatalogView;
@@ -58,8 +60,12 @@ public final class ColumnRules {
   /** Fails with 42501, now or when a rule is set, if a call sends a column where it may not go. */
   public void require() {
     for (Term.ModelAnswer call : lineage.get().calls()) {
-      sources(call)
-          .forEach(id -> scope.require(new RequiredPrivilege.SendColumn(id, call.model().name())));
+      // The call may itself be a function's result, and is still sent its arguments.
+      for (String id : sources(call.arguments(), _ -> false)) {
+        var raw = new RequiredPrivilege.SendColumn(id, call.model().name());
+        scope.require(release(id, call.arguments()).orElse(null) instanceof RequiredPrivilege.Released released
+            ? new RequiredPrivilege.SendReleased(raw, released) : raw);
+      }
     }
   }
 
@@ -87,18 +93,37 @@ public final class ColumnRules {
   }
 
   private List<ColumnRule> rules(Term value) {
-    return sources(value).flatMap(id -> catalog.get(ColumnRule.KEYSPACE, id).stream()).toList();
+    List<ColumnRule> rules = new ArrayList<>();
+    for (String id : sources(List.of(value), _ -> false)) {
+      release(id, List.of(value))
+          .filter(released -> released.isMet(catalog, scope.caller().principal()))
+          .ifPresentOrElse(scope::require, () -> catalog.get(ColumnRule.KEYSPACE, id).ifPresent(rules::add));
+    }
+    return rules;
   }
 
-  /** The ids of the stored columns that a value is made from. */
-  private Stream<String> sources(Term value) {
-    return lineage.get().of(value).stream()
+  /**
+   * Present if the column reaches the values only through the function that releases it. That is
+   * looked up where the function's body was, in the snapshot, so no earlier body counts.
+   */
+  private Optional<RequiredPrivilege.Released> release(String id, List<Term> values) {
+    CatalogView snapshot = scope.catalog();
+    return snapshot
+        .get(ColumnRule.KEYSPACE, id)
+        .flatMap(rule -> rule.releaser(snapshot))
+        .filter(function -> !sources(values, term -> scope.released().functionsOf(term).contains(function)).contains(id))
+        .map(function -> new RequiredPrivilege.Released(id, function));
+  }
+
+  /** The ids of the stored columns that values are made from. */
+  private List<String> sources(List<Term> values, Predicate<Term> isBarrier) {
+    return lineage.get().of(values, isBarrier).stream()
         .flatMap(
             column ->
                 column.source() instanceof ScanSource.Table
                         || column.source() instanceof ScanSource.Remote
                     ? ruleKeys(column.source(), column.position())
-                    : Stream.empty());
+                    : Stream.empty()).toList();
   }
 
   private Stream<String> ruleKeys(ScanSource table, int position) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.catalog.ColumnRelease;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.DroppedRelation;
@@ -433,6 +435,19 @@ public final class StatementCatalog implements BinderCatalog {
     StatementCatalog body = enter(entry);
     body.require(new RequiredPrivilege.OnRelation(handedOn(entry), Privilege.EXECUTE));
     return body;
+  }
+
+  @Override
+  public Term noteResult(UserFunction function, Term result) {
+    int oid = entry(function.signature()).oid();
+    return scope.catalog().list(ColumnRelease.KEYSPACE).stream().anyMatch(release -> release.function() == oid)
+        ? scope.released().note(result, oid)
+        : result;
+  }
+
+  @Override
+  public void noteCopy(Term original, Term copy) {
+    scope.released().noteCopy(original, copy);
   }
 
   /**

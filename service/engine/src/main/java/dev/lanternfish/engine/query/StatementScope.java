@@ -39,10 +39,11 @@ public record StatementScope(
     Caller caller,
     TrackedStatement tracked,
     List<Expr.Constant> parameters,
-    @Nullable Refresh refresh) {
+    @Nullable Refresh refresh,
+    ReleasedTerms released) {
   public StatementScope(
       Services services, Caller caller, TrackedStatement tracked, List<Expr.Constant> parameters) {
-    this(services, caller, tracked, parameters, null);
+    this(services, caller, tracked, parameters, null, new ReleasedTerms());
   }
 
   Optional<RelationEntry> refreshing() {
@@ -85,7 +86,7 @@ public record StatementScope(
   }
 
   StatementScope forBuiltInTables() {
-    return new StatementScope(services, caller.forBuiltInTables(), tracked, parameters, refresh);
+    return new StatementScope(services, caller.forBuiltInTables(), tracked, parameters, refresh, released);
   }
 
   /**

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.system;
 
+import dev.lanternfish.catalog.Keyspace;
+import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -158,7 +160,11 @@ final class AccessTables {
         .text("value", Map.Entry::getValue);
   }
 
-  private record RuledColumn(RelationInfo table, String name, ColumnRule rule) {}
+  private record RuledColumn(RelationInfo table, String name, ColumnRule rule, @Nullable String releasedBy) {
+    RuledColumn(RelationInfo table, String name, ColumnRule rule, CatalogView catalog) {
+ this(table, name, rule, rule.releaser(catalog).flatMap(oid -> catalog.list(Keyspace.RELATIONS).stream().filter(each -> each.oid() == oid).findAny()).map(function -> function.qualifiedName().toString()).orElse(null));
+}
+}
 
   private static BuiltInTable<RuledColumn> columnModels() {
     return BuiltInTable.inSystem("column_models", AccessTables::ruledColumns)
@@ -169,7 +175,8 @@ final class AccessTables {
             "models",
             SqlType.arrayOf(SqlType.TEXT),
             column -> column.rule().models().stream().sorted().toList())
-        .text("origin", column -> column.rule().origin());
+        .text("origin", column -> column.rule().origin())
+.text("released_by", RuledColumn::releasedBy);
   }
 
   private static List<RuledColumn> ruledColumns(StatementScope scope) {
@@ -184,7 +191,7 @@ final class AccessTables {
         // By the names that they were set on, so that the catalog need not be asked.
         catalog.list(ColumnRule.KEYSPACE).stream()
             .filter(rule -> rule.relation() == table.oid() && rule.isByName())
-            .forEach(rule -> all.add(new RuledColumn(table, rule.columnName(), rule)));
+            .forEach(rule -> all.add(new RuledColumn(table, rule.columnName(), rule, catalog)));
         continue;
       }
       Streams.forEachPair(
@@ -193,7 +200,7 @@ final class AccessTables {
           (column, id) ->
               catalog
                   .get(ColumnRule.KEYSPACE, id)
-                  .ifPresent(rule -> all.add(new RuledColumn(table, column.name(), rule))));
+                  .ifPresent(rule -> all.add(new RuledColumn(table, column.name(), rule, catalog))));
     }
     return all;
   }
