@@ -45,7 +45,7 @@ A later run at 18 met a host that took up to 12% of the virtual machine's time. 
 | `RecallJoinTest`, whose workers die | The query stopped waiting before the new workers were up |
 | `DeadlinesTest`, a job that is dropped | Its batches were not created within 10 s |
 | `DialectTest` | A recursion of 100,000 rounds, on the quick compiler, passed its time limit |
-| `RealServersTest.jetty` | [Z5273](bugs/Z5273-jetty-counts-its-own-resets.md): 4,013 arrivals |
+| `RealServersTest.jetty` | [Z5273](bugs/fixed/Z5273-jetty-counts-its-own-resets.md): 4,013 arrivals |
 
 The cores had looked only 80% busy, but the longest classes are also those with deadlines, and they all start together. No test's limit was changed. The default became a class for every four cores, close to the seven of the
 earlier arrangement, and `DialectTest` has both compilers again. That took 24.4 minutes, with most cores idle.

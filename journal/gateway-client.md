@@ -66,6 +66,9 @@ at all. They now overlap, 10 ms apart. A rate alone does not satisfy Jetty, whic
 stalls for a second reads a burst. So at most ten are open, and at a distance they are spread over the round trip. At 80 ms
 and 4,000 requests/s, 80,000 rows used 91.3% of the quota in steady state, and 98.8% with `min_round_trip` (one run each).
 
+Jetty still ended a connection now and then ([Z5273](bugs/fixed/Z5273-jetty-counts-its-own-resets.md)). Its counter, logged in one run, showed 321 resets of ours and 300 of its own, paired on each connection: it resets a stream again when the upstream's reply finds it gone.
+A pause gathers those in one second, so no pace is safe, and only the total can be bounded. A connection to Jetty now sends 8 beside PINGs, and 70 once it is retired. Other servers keep 180, since an unreset call holds the gateway's slot.
+
 ## Large replies
 
 Fifty embeddings replies of 2 MB, interleaved by the server into buffers that doubled, ended a 1 GB worker. Smaller batches

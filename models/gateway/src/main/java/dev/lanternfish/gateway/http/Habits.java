@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.http;
 
+import io.netty.util.AsciiString;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -12,9 +13,12 @@ final class Habits {
   private static final long FIRST_PING_SPACING = TimeUnit.MILLISECONDS.toNanos(10);
   private static final long LONGEST_PING_SPACING = TimeUnit.MILLISECONDS.toNanos(640);
 
+  private static final String JETTY = "Jetty";
+
   private final String gateway;
   private long pingSpacing = FIRST_PING_SPACING;
   private boolean stopsAbortedCalls = true;
+  private boolean echoesResets;
   private boolean saysContinue = true;
   private boolean hasAnsweredAfterContinue;
   private boolean mayExpectAgain = true;
@@ -29,6 +33,7 @@ final class Habits {
 
   /** A connection that sent PINGs at that spacing was taken for a flood. */
   void toldToCalmDown(long spacing) {
+    echoesResets = true;
     pingSpacing = Math.clamp(4 * spacing, pingSpacing, LONGEST_PING_SPACING);
     LOG.warn(
         "gateway {} closed a connection for too many frames; PINGs are now {} ms apart",
@@ -39,6 +44,12 @@ final class Habits {
   /** LiteLLM goes on with a call whose client has hung up, and keeps its slot for it. */
   void saw(Function<String, @Nullable CharSequence> headers) {
     stopsAbortedCalls &= headers.apply("x-litellm-call-id") == null;
+    echoesResets = echoesResets || (headers.apply("server") instanceof CharSequence name && AsciiString.regionMatches(name, false, 0, JETTY, 0, JETTY.length()));
+  }
+
+  /** Whether it is Jetty, or has complained as one that hides its name would. */
+  boolean echoesResets() {
+    return echoesResets;
   }
 
   /** Whether "Expect: 100-continue" draws a sign of a request's arrival, as far as is known. */

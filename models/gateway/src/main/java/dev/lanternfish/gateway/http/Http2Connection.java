@@ -76,7 +76,7 @@ final class Http2Connection extends Http2FrameAdapter implements Connection {
   private final Http2Writer<Exchange> writer;
   private final IntObjectMap<Stream> streams = new IntObjectHashMap<>();
   private final Pings pings;
-  private final ResetAllowance resets = new ResetAllowance();
+  private final ResetAllowance resets;
 
   /** The streams that wait for their reset. */
   private final SequencedSet<Integer> hungUp = new LinkedHashSet<>();
@@ -106,6 +106,7 @@ final class Http2Connection extends Http2FrameAdapter implements Connection {
     this.pool = pool;
     this.opened = opened;
     pings = new Pings(pool.habits().pingSpacing(), System.nanoTime());
+    resets = new ResetAllowance(pool.habits());
     restEnd = channel.newSucceededFuture();
     writer = new Http2Writer<>(channel, this::written);
     channel.pipeline().addLast(new Http2Reader(this, this::invalid), new Lifecycle());

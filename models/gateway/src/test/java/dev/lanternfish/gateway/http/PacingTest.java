@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.http;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -19,7 +20,7 @@ class PacingTest {
   void framesStayWithinTheDefaultsOfJettyAndNettyAndProofsComePromptly(int roundTrip) {
     Habits habits = new Habits("main");
     Pings pings = new Pings(habits.pingSpacing(), 0);
-    ResetAllowance allowance = new ResetAllowance();
+    ResetAllowance allowance = new ResetAllowance(habits);
     Deque<long[]> answers = new ArrayDeque<>();
     List<Integer> frames = new ArrayList<>();
     List<Integer> resets = new ArrayList<>();
@@ -55,6 +56,28 @@ class PacingTest {
     assertThat(most(resets, 30_000)).isBetween(150, 199);
     assertThat(proofs.waited / (double) proofs.count)
         .isBetween(1.0 * roundTrip, 1.06 * roundTrip + 5);
+  }
+
+  /** The oracle is Jetty's count, if all its own resets come in the worst second. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 300, 5000, 20_000})
+  void jettysOwnResetsFitBesideOursWheneverTheyCome(int retiredAt) {
+    Habits habits = new Habits("main");
+    habits.saw(Map.of("server", "Jetty(12.1.15)")::get);
+    ResetAllowance allowance = new ResetAllowance(habits);
+    List<Integer> resets = new ArrayList<>();
+    for (int now = 0; now < 30_000; now++) {
+      boolean alone = now > retiredAt + 1000;
+      if (allowance.tryTake(now * MILLIS, alone)) {
+        resets.add(now);
+      }
+      int since = now - 1000;
+      long own = resets.stream().filter(time -> time >= since).count();
+      assertThat((alone ? 0 : 100 + Pings.MOST_OPEN) + own + resets.size()).as("at %d ms", now).isLessThan(128);
+    }
+    assertThat(resets).hasSizeGreaterThan(50);
+    assertThat(allowance.isOverwhelmedBy(1)).isTrue();
+    assertThat(allowance.isOverwhelmedBy(0)).isFalse();
   }
 
   private static int most(List<Integer> times, int window) {

@@ -1,5 +1,10 @@
 package dev.lanternfish.acceptance.gateways;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.awaitility.Awaitility.await;
+import org.postgresql.PGConnection;
+import java.time.Duration;
+import java.util.concurrent.FutureTask;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -70,13 +75,18 @@ class RealServersTest {
         """
             .formatted(name, ROWS));
     try (Sql analyst = cluster.connect()) {
-      analyst.run("SET statement_timeout = 900");
       for (int round = 0; round < 5; round++) {
+        String tag = "round" + round;
         String query =
-            "SELECT count(ai_summarize('%d ' || id, model => '%s')) FROM generate_series(1, 50000) id"
-                .formatted(round, name);
-        assertThatThrownBy(() -> analyst.run(query))
-            .hasFieldOrPropertyWithValue("SQLState", "57014");
+            "SELECT count(ai_summarize('[tag:%s] ' || id, model => '%s')) FROM generate_series(1, 500000) id"
+                .formatted(tag, name);
+        var ended = new FutureTask<>(() -> catchThrowable(() -> analyst.run(query)));
+        Thread.startVirtualThread(ended);
+        await()
+            .atMost(Duration.ofMinutes(1))
+            .until(() -> model.client().stats().tag(tag).arrivals >= 400);
+        analyst.connection().unwrap(PGConnection.class).cancelQuery();
+        assertThat(ended.get()).hasFieldOrPropertyWithValue("SQLState", "57014");
       }
     }
     sql.run("WAIT FOR JOB " + name);
