@@ -1,11 +1,11 @@
 package dev.lanternfish.sql;
 
-import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.syntax.QualifiedName;

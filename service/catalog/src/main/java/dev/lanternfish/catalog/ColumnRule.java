@@ -1,11 +1,11 @@
 package dev.lanternfish.catalog;
 
-import java.util.List;
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.Sets;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -19,8 +19,13 @@ import java.util.function.Predicate;
  * @param origin the column that it was set on, for messages
  * @param releases the columns whose values it holds, if each of them had a {@link ColumnRelease}
  */
-public record ColumnRule(String columnId, int relation, String origin, Set<String> models,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY) Set<String> releases) {
+public record ColumnRule(
+    String columnId,
+    int relation,
+    String origin,
+    Set<String> models,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+        Set<String> releases) {
   public static final Keyspace<ColumnRule> KEYSPACE = Keyspace.of("column-rule", ColumnRule.class);
 
   private static final String BY_NAME = "name/";
@@ -108,7 +113,9 @@ public record ColumnRule(String columnId, int relation, String origin, Set<Strin
     removeIf(catalog, rule -> !readable.contains(rule.relation));
     Set<String> inUse = new HashSet<>();
     catalog.list(KEYSPACE).forEach(rule -> inUse.addAll(rule.releases));
-    ColumnRelease.removeIf(catalog, release -> !readable.contains(release.relation()) && !inUse.contains(release.columnId()));
+    ColumnRelease.removeIf(
+        catalog,
+        release -> !readable.contains(release.relation()) && !inUse.contains(release.columnId()));
     catalog.list(Retyped.KEYSPACE).stream()
         .filter(column -> !readable.contains(column.relation))
         .forEach(column -> catalog.remove(Retyped.KEYSPACE, column.columnId));

@@ -268,7 +268,8 @@ public sealed interface RequiredPrivilege {
           && !rule.releaser(catalog).equals(Optional.of(function))) {
         throw new SqlException(
             SqlState.INSUFFICIENT_PRIVILEGE,
-            "column %s is no longer released by the function that this statement calls".formatted(rule.origin()));
+            "column %s is no longer released by the function that this statement calls"
+                .formatted(rule.origin()));
       }
     }
   }

@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.request;
 
-import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.input.Input;
+import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;

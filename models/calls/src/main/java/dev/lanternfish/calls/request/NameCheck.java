@@ -1,7 +1,5 @@
 package dev.lanternfish.calls.request;
 
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
 import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import dev.lanternfish.calls.wire.Loop;
@@ -12,8 +10,10 @@ import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.Signature;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -247,7 +247,8 @@ final class NameCheck {
               && waiting.reply().results().getFirst() instanceof Result.Value value) {
             served.unclaimed.put(
                 group.calls.getFirst().key(),
-                new UnclaimedReplies.Reply(model, waiting.reply().signature(), value, waiting.at()));
+                new UnclaimedReplies.Reply(
+                    model, waiting.reply().signature(), value, waiting.at()));
           }
         });
     endClaims();

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.request;
 
-import dev.lanternfish.core.model.ModelSettings;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNullElse;
 
@@ -17,6 +16,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.model.Route;
 import dev.lanternfish.gateway.provider.Prompt;
@@ -222,7 +222,8 @@ public final class SiteQueue {
     }
     call.queuedAt = now;
     calls.move(call, call.isUnderWay() ? Call.State.SENT : Call.State.QUEUED);
-    if (call.state == Call.State.QUEUED && account.statement().models().cache() != ModelSettings.Cache.OFF) {
+    if (call.state == Call.State.QUEUED
+        && account.statement().models().cache() != ModelSettings.Cache.OFF) {
       for (RouteQueue route : routes.all()) {
         if (route.claims(call, now)) {
           return;

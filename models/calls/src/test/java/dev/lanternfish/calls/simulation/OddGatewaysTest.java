@@ -1,8 +1,5 @@
 package dev.lanternfish.calls.simulation;
 
-import dev.lanternfish.core.model.Model;
-import java.util.HashSet;
-import java.util.Set;
 import static dev.lanternfish.calls.simulation.OddReplies.chat;
 import static dev.lanternfish.calls.simulation.OddReplies.pick;
 import static dev.lanternfish.calls.simulation.OddReplies.reply;
@@ -17,14 +14,17 @@ import dev.lanternfish.calls.simulation.Service.Odd;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
+import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -457,7 +457,11 @@ class OddGatewaysTest extends Simulated {
     boolean hasStandIn = random.nextBoolean();
     gateway.oddly =
         request ->
-            hasStandIn && !request.isProbe() && gateway.arrivals.size() < 60 && random.nextInt(3) == 0 && standIns.add(request)
+            hasStandIn
+                    && !request.isProbe()
+                    && gateway.arrivals.size() < 60
+                    && random.nextInt(3) == 0
+                    && standIns.add(request)
                 ? standIn("pebble").apply(request)
                 : null;
     for (int cancels = 1 + random.nextInt(3); cancels > 0; cancels--) {
@@ -470,7 +474,9 @@ class OddGatewaysTest extends Simulated {
     world.query(rows("row", 50)).finish().assertRight();
     for (String text : rows("row", 50)) {
       assertThat(gateway.arrivals)
-          .filteredOn(request -> request.texts.contains(text) && request.wasRead() && !standIns.contains(request))
+          .filteredOn(
+              request ->
+                  request.texts.contains(text) && request.wasRead() && !standIns.contains(request))
           .as(text)
           .hasSize(1);
     }

@@ -44,7 +44,10 @@ final class Habits {
   /** LiteLLM goes on with a call whose client has hung up, and keeps its slot for it. */
   void saw(Function<String, @Nullable CharSequence> headers) {
     stopsAbortedCalls &= headers.apply("x-litellm-call-id") == null;
-    echoesResets = echoesResets || (headers.apply("server") instanceof CharSequence name && AsciiString.regionMatches(name, false, 0, JETTY, 0, JETTY.length()));
+    echoesResets =
+        echoesResets
+            || (headers.apply("server") instanceof CharSequence name
+                && AsciiString.regionMatches(name, false, 0, JETTY, 0, JETTY.length()));
   }
 
   /** Whether it is Jetty, or has complained as one that hides its name would. */

@@ -47,7 +47,8 @@ final class ResetAllowance {
   }
 
   boolean isOverwhelmedBy(int backlog) {
-    return backlog > Math.min(TOLERABLE_BACKLOG, Math.max(0, inLongWindow(false) - longWindow.size()));
+    return backlog
+        > Math.min(TOLERABLE_BACKLOG, Math.max(0, inLongWindow(false) - longWindow.size()));
   }
 
   private int inLongWindow(boolean alone) {

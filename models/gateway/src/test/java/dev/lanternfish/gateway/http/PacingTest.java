@@ -1,6 +1,5 @@
 package dev.lanternfish.gateway.http;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.ArrayDeque;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -73,7 +73,9 @@ class PacingTest {
       }
       int since = now - 1000;
       long own = resets.stream().filter(time -> time >= since).count();
-      assertThat((alone ? 0 : 100 + Pings.MOST_OPEN) + own + resets.size()).as("at %d ms", now).isLessThan(128);
+      assertThat((alone ? 0 : 100 + Pings.MOST_OPEN) + own + resets.size())
+          .as("at %d ms", now)
+          .isLessThan(128);
     }
     assertThat(resets).hasSizeGreaterThan(50);
     assertThat(allowance.isOverwhelmedBy(1)).isTrue();

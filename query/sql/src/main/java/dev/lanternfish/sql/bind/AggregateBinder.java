@@ -146,7 +146,8 @@ final class AggregateBinder {
     Signature signature = typing.resolve(call.name(), bound);
     checkKind(call, signature.kind());
     // A direct argument has one value for a group. This only checks that.
-    direct.forEach(argument -> scope.level().grouping().fromSubquery(argument, scope.source(), (_, _) -> {}));
+    direct.forEach(
+        argument -> scope.level().grouping().fromSubquery(argument, scope.source(), (_, _) -> {}));
     List<Term> arguments = new ArrayList<>(typing.arguments(bound, signature.parameters()));
     arguments.addFirst(typing.key(arguments.removeLast()));
     Ordering order =

@@ -1,6 +1,5 @@
 package dev.lanternfish.sql.bind;
 
-import java.util.function.BiConsumer;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -127,7 +127,11 @@ final class Grouping {
   }
 
   private Term substitute(
-      Term term, List<Variable> forKeys, Map<Term, String> columns, Consumer<String> onUngrouped, BiConsumer<Term, Term> onCopy) {
+      Term term,
+      List<Variable> forKeys,
+      Map<Term, String> columns,
+      Consumer<String> onUngrouped,
+      BiConsumer<Term, Term> onCopy) {
     int key = Draws.indexAmong(keys, term);
     if (key >= 0 && !isConstant(term)) {
       return forKeys.get(key);
@@ -135,9 +139,12 @@ final class Grouping {
     if (term instanceof Variable && columns.containsKey(term)) {
       onUngrouped.accept(columns.get(term));
     }
-    Term copy = term instanceof Term.Subquery(var kind, Rel query, Term value)
-        ? new Term.Subquery(kind, query, substitute(value, forKeys, columns, onUngrouped, onCopy))
-        : term.mapArguments(argument -> substitute(argument, forKeys, columns, onUngrouped, onCopy));
+    Term copy =
+        term instanceof Term.Subquery(var kind, Rel query, Term value)
+            ? new Term.Subquery(
+                kind, query, substitute(value, forKeys, columns, onUngrouped, onCopy))
+            : term.mapArguments(
+                argument -> substitute(argument, forKeys, columns, onUngrouped, onCopy));
     onCopy.accept(term, copy);
     return copy;
   }

@@ -51,7 +51,8 @@ final class SelectBinder {
     }
     ResultBinder result = new ResultBinder(list, query, scope);
 
-    UnaryOperator<Term> overGroups = grouping.overGroups(source, scope.environment().catalog()::noteCopy);
+    UnaryOperator<Term> overGroups =
+        grouping.overGroups(source, scope.environment().catalog()::noteCopy);
     List<Term> values = new ArrayList<>();
     for (Term value : list.values()) {
       Optional<Term> key = list.mayBeKey(values.size()) ? grouping.key(value) : Optional.empty();

@@ -1,11 +1,7 @@
 package dev.lanternfish.sql.parse;
 
-import dev.lanternfish.core.SqlState;
-import org.jspecify.annotations.Nullable;
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.List;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.sql.parse.ExpressionParser.Precedence;
 import dev.lanternfish.sql.statement.Alteration;
@@ -13,7 +9,11 @@ import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.statement.TableElement;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /** Column definitions, and the actions of ALTER TABLE. */
 final class ColumnParser {
@@ -81,20 +81,26 @@ final class ColumnParser {
     if (tokens.at("set", "(") && tokens.accept("set")) {
       options.putAll(OptionParser.options(tokens));
     } else if (tokens.accept("reset")) {
-      tokens.parenthesized(() -> tokens.list(tokens::label)).forEach(option -> options.put(option, null));
+      tokens
+          .parenthesized(() -> tokens.list(tokens::label))
+          .forEach(option -> options.put(option, null));
     } else {
       return List.of(alterColumn(name));
     }
     // In this order a rule comes before its release.
-    return options.entrySet().stream().map(option -> columnOption(name, option.getKey(), option.getValue())).toList();
+    return options.entrySet().stream()
+        .map(option -> columnOption(name, option.getKey(), option.getValue()))
+        .toList();
   }
 
   private static Alteration columnOption(String column, String option, @Nullable String value) {
     return switch (option) {
       case "models" -> new Alteration.SetColumnModels(column, value);
       case "released_by" -> new Alteration.SetColumnRelease(column, value);
-      default -> throw new SqlException(SqlState.INVALID_PARAMETER_VALUE,
- "a column has no option \"%s\", only models and released_by".formatted(option));
+      default ->
+          throw new SqlException(
+              SqlState.INVALID_PARAMETER_VALUE,
+              "a column has no option \"%s\", only models and released_by".formatted(option));
     };
   }
 

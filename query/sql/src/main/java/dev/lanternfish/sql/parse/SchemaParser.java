@@ -162,7 +162,10 @@ final class SchemaParser {
       tokens.accept("only");
       return Optional.of(
           new SchemaStatement.AlterRelation(
-              kind, name.get(), ifExists, tokens.list(columns::alterations).stream().flatMap(List::stream).toList()));
+              kind,
+              name.get(),
+              ifExists,
+              tokens.list(columns::alterations).stream().flatMap(List::stream).toList()));
     }
     return Optional.empty();
   }

@@ -1,6 +1,5 @@
 package dev.lanternfish.sql.parse;
 
-import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.Mention;
@@ -15,6 +14,7 @@ import dev.lanternfish.sql.statement.Statement;
 import dev.lanternfish.sql.statement.UtilityStatement;
 import dev.lanternfish.sql.syntax.Change;
 import dev.lanternfish.sql.syntax.Expression;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.sql.syntax.QueryExpression;
 import dev.lanternfish.sql.syntax.TypeName;
 import dev.lanternfish.sql.syntax.With;

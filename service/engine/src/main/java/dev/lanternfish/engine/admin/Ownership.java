@@ -1,8 +1,8 @@
 package dev.lanternfish.engine.admin;
 
-import dev.lanternfish.catalog.ColumnRelease;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.ColumnRelease;
 import dev.lanternfish.catalog.DefaultPrivileges;
 import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Keyspace;

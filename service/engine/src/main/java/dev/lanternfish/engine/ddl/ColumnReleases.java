@@ -25,7 +25,8 @@ final class ColumnReleases {
           if (!catalog.latest(function).access().owner().equals(owner)) {
             throw new SqlException(
                 SqlState.INSUFFICIENT_PRIVILEGE,
-                "function %s must belong to %s, who owns table %s".formatted(function.name(), owner, table.name()));
+                "function %s must belong to %s, who owns table %s"
+                    .formatted(function.name(), owner, table.name()));
           }
           ColumnRule rule =
               catalog
@@ -36,7 +37,10 @@ final class ColumnReleases {
                               SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
                               "released_by needs a rule to release: set the column's models too"));
           catalog.put(ColumnRule.KEYSPACE, columnId, rule.withReleases(Set.of(columnId)));
-          catalog.put(ColumnRelease.KEYSPACE, columnId, new ColumnRelease(columnId, table.oid(), function.oid()));
+          catalog.put(
+              ColumnRelease.KEYSPACE,
+              columnId,
+              new ColumnRelease(columnId, table.oid(), function.oid()));
         });
   }
 

@@ -1,10 +1,10 @@
 package dev.lanternfish.engine.ddl;
 
-import dev.lanternfish.catalog.ColumnRelease;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.base.Splitter;
 import com.google.common.collect.Lists;
+import dev.lanternfish.catalog.ColumnRelease;
 import dev.lanternfish.catalog.ColumnRule;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
@@ -325,9 +325,12 @@ public final class TableAlterations {
                     Splitter.on(',').trimResults().omitEmptyStrings().splitToList(written));
             models.forEach(model -> catalog.require(Keyspace.MODELS, model));
             String origin = relation.name() + "." + set.name();
-            Set<String> releases = catalog.get(ColumnRule.KEYSPACE, id).map(ColumnRule::releases).orElse(Set.of());
+            Set<String> releases =
+                catalog.get(ColumnRule.KEYSPACE, id).map(ColumnRule::releases).orElse(Set.of());
             catalog.put(
-                ColumnRule.KEYSPACE, id, new ColumnRule(id, relation.oid(), origin, models, releases));
+                ColumnRule.KEYSPACE,
+                id,
+                new ColumnRule(id, relation.oid(), origin, models, releases));
           } else if (catalog.contains(ColumnRule.KEYSPACE, id)) {
             ColumnReleases.reset(catalog, id);
             catalog.remove(ColumnRule.KEYSPACE, id);

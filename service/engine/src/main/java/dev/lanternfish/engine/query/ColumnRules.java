@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import java.util.function.Predicate;
-import java.util.ArrayList;
 import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import dev.lanternfish.catalog.CatalogView;
@@ -15,10 +13,12 @@ import dev.lanternfish.planner.algebra.ColumnLineage;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.tables.Storage;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -63,8 +63,11 @@ public final class ColumnRules {
       // The call may itself be a function's result, and is still sent its arguments.
       for (String id : sources(call.arguments(), _ -> false)) {
         var raw = new RequiredPrivilege.SendColumn(id, call.model().name());
-        scope.require(release(id, call.arguments()).orElse(null) instanceof RequiredPrivilege.Released released
-            ? new RequiredPrivilege.SendReleased(raw, released) : raw);
+        scope.require(
+            release(id, call.arguments()).orElse(null)
+                    instanceof RequiredPrivilege.Released released
+                ? new RequiredPrivilege.SendReleased(raw, released)
+                : raw);
       }
     }
   }
@@ -97,7 +100,8 @@ public final class ColumnRules {
     for (String id : sources(List.of(value), _ -> false)) {
       release(id, List.of(value))
           .filter(released -> released.isMet(catalog, scope.caller().principal()))
-          .ifPresentOrElse(scope::require, () -> catalog.get(ColumnRule.KEYSPACE, id).ifPresent(rules::add));
+          .ifPresentOrElse(
+              scope::require, () -> catalog.get(ColumnRule.KEYSPACE, id).ifPresent(rules::add));
     }
     return rules;
   }
@@ -111,7 +115,10 @@ public final class ColumnRules {
     return snapshot
         .get(ColumnRule.KEYSPACE, id)
         .flatMap(rule -> rule.releaser(snapshot))
-        .filter(function -> !sources(values, term -> scope.released().functionsOf(term).contains(function)).contains(id))
+        .filter(
+            function ->
+                !sources(values, term -> scope.released().functionsOf(term).contains(function))
+                    .contains(id))
         .map(function -> new RequiredPrivilege.Released(id, function));
   }
 
@@ -123,7 +130,8 @@ public final class ColumnRules {
                 column.source() instanceof ScanSource.Table
                         || column.source() instanceof ScanSource.Remote
                     ? ruleKeys(column.source(), column.position())
-                    : Stream.empty()).toList();
+                    : Stream.empty())
+        .toList();
   }
 
   private Stream<String> ruleKeys(ScanSource table, int position) {

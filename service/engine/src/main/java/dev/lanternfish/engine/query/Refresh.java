@@ -148,7 +148,9 @@ public final class Refresh implements Submitter, CarryOver {
     log =
         Suppliers.memoize(
             () -> outer.caller().pieces().orElseGet(() -> files.stage(outer.tracked().id())));
-    scope = new StatementScope(outer.services(), outer.caller(), outer.tracked(), List.of(), this, outer.released());
+    scope =
+        new StatementScope(
+            outer.services(), outer.caller(), outer.tracked(), List.of(), this, outer.released());
     queries = new Queries(scope);
     bound =
         withIntegersOf(

@@ -26,7 +26,9 @@ public final class ReleasedTerms {
           case Term.Literal _ -> result;
           case Variable _ ->
               new Term.Special(
-                  Expr.Form.COALESCE, List.of(result, new Term.Literal(result.type(), null)), result.type());
+                  Expr.Form.COALESCE,
+                  List.of(result, new Term.Literal(result.type(), null)),
+                  result.type());
           case Term.Subquery it -> new Term.Subquery(it.kind(), it.query(), it.value());
           default -> result.mapArguments(UnaryOperator.identity());
         };

@@ -1,8 +1,7 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.catalog.ColumnRelease;
-import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.ColumnRelease;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Keyspace;
@@ -18,6 +17,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.rewrite.ViewCalls;
 import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.CatalogFunction;
@@ -440,7 +440,8 @@ public final class StatementCatalog implements BinderCatalog {
   @Override
   public Term noteResult(UserFunction function, Term result) {
     int oid = entry(function.signature()).oid();
-    return scope.catalog().list(ColumnRelease.KEYSPACE).stream().anyMatch(release -> release.function() == oid)
+    return scope.catalog().list(ColumnRelease.KEYSPACE).stream()
+            .anyMatch(release -> release.function() == oid)
         ? scope.released().note(result, oid)
         : result;
   }

@@ -86,7 +86,8 @@ public record StatementScope(
   }
 
   StatementScope forBuiltInTables() {
-    return new StatementScope(services, caller.forBuiltInTables(), tracked, parameters, refresh, released);
+    return new StatementScope(
+        services, caller.forBuiltInTables(), tracked, parameters, refresh, released);
   }
 
   /**

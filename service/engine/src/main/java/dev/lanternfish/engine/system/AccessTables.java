@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.system;
 
-import dev.lanternfish.catalog.Keyspace;
-import org.jspecify.annotations.Nullable;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Strings;
@@ -11,6 +9,7 @@ import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.ClusterSetting;
 import dev.lanternfish.catalog.ColumnRule;
 import dev.lanternfish.catalog.DefaultPrivileges;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RequiredPrivilege;
@@ -24,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** The tables of the system schema about who is connected, and the rules that they are under. */
 final class AccessTables {
@@ -160,11 +160,23 @@ final class AccessTables {
         .text("value", Map.Entry::getValue);
   }
 
-  private record RuledColumn(RelationInfo table, String name, ColumnRule rule, @Nullable String releasedBy) {
+  private record RuledColumn(
+      RelationInfo table, String name, ColumnRule rule, @Nullable String releasedBy) {
     RuledColumn(RelationInfo table, String name, ColumnRule rule, CatalogView catalog) {
- this(table, name, rule, rule.releaser(catalog).flatMap(oid -> catalog.list(Keyspace.RELATIONS).stream().filter(each -> each.oid() == oid).findAny()).map(function -> function.qualifiedName().toString()).orElse(null));
-}
-}
+      this(
+          table,
+          name,
+          rule,
+          rule.releaser(catalog)
+              .flatMap(
+                  oid ->
+                      catalog.list(Keyspace.RELATIONS).stream()
+                          .filter(each -> each.oid() == oid)
+                          .findAny())
+              .map(function -> function.qualifiedName().toString())
+              .orElse(null));
+    }
+  }
 
   private static BuiltInTable<RuledColumn> columnModels() {
     return BuiltInTable.inSystem("column_models", AccessTables::ruledColumns)
@@ -176,7 +188,7 @@ final class AccessTables {
             SqlType.arrayOf(SqlType.TEXT),
             column -> column.rule().models().stream().sorted().toList())
         .text("origin", column -> column.rule().origin())
-.text("released_by", RuledColumn::releasedBy);
+        .text("released_by", RuledColumn::releasedBy);
   }
 
   private static List<RuledColumn> ruledColumns(StatementScope scope) {
@@ -200,7 +212,8 @@ final class AccessTables {
           (column, id) ->
               catalog
                   .get(ColumnRule.KEYSPACE, id)
-                  .ifPresent(rule -> all.add(new RuledColumn(table, column.name(), rule, catalog))));
+                  .ifPresent(
+                      rule -> all.add(new RuledColumn(table, column.name(), rule, catalog))));
     }
     return all;
   }

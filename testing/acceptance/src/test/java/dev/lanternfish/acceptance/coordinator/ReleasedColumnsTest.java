@@ -1,6 +1,5 @@
 package dev.lanternfish.acceptance.coordinator;
 
-import dev.lanternfish.cli.demo.Sql;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -8,6 +7,7 @@ import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.acceptance.TestCluster;
+import dev.lanternfish.cli.demo.Sql;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -45,7 +45,8 @@ class ReleasedColumnsTest {
     }
 
     Value with(String template, Value other) {
-      return new Value(template.formatted(sql, other.sql), Sets.union(holds, other.holds), leaks || other.leaks);
+      return new Value(
+          template.formatted(sql, other.sql), Sets.union(holds, other.holds), leaks || other.leaks);
     }
   }
 
@@ -71,11 +72,12 @@ class ReleasedColumnsTest {
 
   /** The oracle follows the columns through each expression as it is made. */
   @ParameterizedTest
-  @ValueSource(strings = {
-    "SELECT ai_redact(t, model => ''internal'')",
-    "SELECT t",
-    "SELECT string_agg(left(w, 1), '''') FROM regexp_split_to_table(t, '' '') w"
-  })
+  @ValueSource(
+      strings = {
+        "SELECT ai_redact(t, model => ''internal'')",
+        "SELECT t",
+        "SELECT string_agg(left(w, 1), '''') FROM regexp_split_to_table(t, '' '') w"
+      })
   void onlyWhatHasPassedThroughTheFunctionIsFree(String body) throws Exception {
     sql.run(
         """
@@ -104,7 +106,8 @@ class ReleasedColumnsTest {
 
   private static Value value(Random random, int depth) {
     if (depth == 0) {
-      String column = List.of("body", "body", "body", "body", "secret", "subject").get(random.nextInt(6));
+      String column =
+          List.of("body", "body", "body", "body", "secret", "subject").get(random.nextInt(6));
       return new Value(column, column.equals("subject") ? Set.of() : Set.of(column), false);
     }
     Value inner = value(random, depth - 1);
@@ -113,7 +116,11 @@ class ReleasedColumnsTest {
       case 2 -> inner.in("outer_one(#)").without("body");
       case 3 -> inner.in("alike(#)");
       case 4 -> inner.in("ai_redact(#, model => 'internal')");
-      case 5 -> new Value("ai_complete(" + inner.sql() + ")", inner.holds(), inner.leaks() || !inner.holds().isEmpty());
+      case 5 ->
+          new Value(
+              "ai_complete(" + inner.sql() + ")",
+              inner.holds(),
+              inner.leaks() || !inner.holds().isEmpty());
       case 6 -> inner.with("(%s || %s)", value(random, depth - 1));
       case 7 -> inner.with("coalesce(%s, %s)", value(random, depth - 1));
       default -> inner.in("CASE WHEN body <> '' THEN upper(#) END");
@@ -139,9 +146,12 @@ class ReleasedColumnsTest {
             .formatted(drop));
     sql.run("SUBMIT JOB cleaned AS INSERT INTO clean SELECT id, text FROM shown");
     sql.run("WAIT FOR JOB cleaned");
-    assertThat(sql.rows("SELECT ai_summarize(text) FROM (TABLE clean UNION ALL TABLE kept UNION ALL TABLE shown) s"))
+    assertThat(
+            sql.rows(
+                "SELECT ai_summarize(text) FROM (TABLE clean UNION ALL TABLE kept UNION ALL TABLE shown) s"))
         .hasSize(9);
-    assertThat(rules()).containsExactly("tickets.body " + owner + ".scrub(text)", "tickets.secret -");
+    assertThat(rules())
+        .containsExactly("tickets.body " + owner + ".scrub(text)", "tickets.secret -");
 
     sql.run("ALTER TABLE tickets ALTER body RESET (released_by); REFRESH MATERIALIZED VIEW kept");
     sql.run("SELECT ai_summarize(text) FROM clean");
@@ -151,7 +161,8 @@ class ReleasedColumnsTest {
 
   @Test
   void theFunctionItselfMayAskOnlyTheColumnsModels() throws Exception {
-    sql.run("CREATE OR REPLACE FUNCTION scrub(t text) RETURNS text LANGUAGE sql AS 'SELECT ai_redact(t)'");
+    sql.run(
+        "CREATE OR REPLACE FUNCTION scrub(t text) RETURNS text LANGUAGE sql AS 'SELECT ai_redact(t)'");
     assertThat(isRefused("SELECT scrub(body) FROM tickets")).isTrue();
   }
 
@@ -159,7 +170,8 @@ class ReleasedColumnsTest {
   void aCopyIsReleasedUntilItHoldsAnotherColumnsValues() throws Exception {
     String ask = ASK.replace("tickets", "copied");
     sql.run("CREATE TABLE copied AS SELECT body FROM tickets");
-    sql.run("ALTER TABLE tickets RENAME body TO words; ALTER TABLE tickets ALTER words SET (models = 'internal')");
+    sql.run(
+        "ALTER TABLE tickets RENAME body TO words; ALTER TABLE tickets ALTER words SET (models = 'internal')");
     assertThat(isRefused(ask)).isFalse();
     sql.run("ALTER TABLE tickets ALTER secret SET (released_by = 'scrub(text)')");
     sql.run("INSERT INTO copied SELECT secret FROM tickets");
@@ -172,15 +184,16 @@ class ReleasedColumnsTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "ALTER TABLE tickets ALTER body RESET (released_by)",
-    "ALTER TABLE tickets ALTER body RESET (models); ALTER TABLE tickets ALTER body SET (models = 'internal')",
-    "DROP FUNCTION scrub; CREATE FUNCTION scrub(t text) RETURNS text LANGUAGE sql AS 'SELECT t'; ALTER FUNCTION scrub OWNER TO #",
-    "ALTER FUNCTION scrub RENAME TO old; CREATE FUNCTION scrub(t text) RETURNS text LANGUAGE sql AS 'SELECT t'",
-    "ALTER FUNCTION scrub OWNER TO admin; ALTER FUNCTION scrub OWNER TO #",
-    "ALTER TABLE tickets OWNER TO admin; ALTER TABLE tickets OWNER TO #",
-    "REASSIGN OWNED BY # TO admin"
-  })
+  @ValueSource(
+      strings = {
+        "ALTER TABLE tickets ALTER body RESET (released_by)",
+        "ALTER TABLE tickets ALTER body RESET (models); ALTER TABLE tickets ALTER body SET (models = 'internal')",
+        "DROP FUNCTION scrub; CREATE FUNCTION scrub(t text) RETURNS text LANGUAGE sql AS 'SELECT t'; ALTER FUNCTION scrub OWNER TO #",
+        "ALTER FUNCTION scrub RENAME TO old; CREATE FUNCTION scrub(t text) RETURNS text LANGUAGE sql AS 'SELECT t'",
+        "ALTER FUNCTION scrub OWNER TO admin; ALTER FUNCTION scrub OWNER TO #",
+        "ALTER TABLE tickets OWNER TO admin; ALTER TABLE tickets OWNER TO #",
+        "REASSIGN OWNED BY # TO admin"
+      })
   void theReleaseEndsForTheColumnAndItsCopies(String change) throws Exception {
     sql.run("CREATE TABLE copied AS TABLE tickets; ALTER TABLE tickets OWNER TO " + owner);
     sql.run(ASK);
@@ -193,7 +206,8 @@ class ReleasedColumnsTest {
   void aSnapshotNeitherKeepsAReleaseNorGetsOneForAnEarlierBody() throws Exception {
     try (Sql earlier = CLUSTER.connect()) {
       earlier.run("SET search_path = " + owner);
-      earlier.run("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE clean AS SELECT scrub(body) FROM tickets");
+      earlier.run(
+          "BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE clean AS SELECT scrub(body) FROM tickets");
       sql.run("ALTER TABLE tickets ALTER body RESET (released_by)");
       assertThatThrownBy(() -> earlier.run("COMMIT")).hasMessageContaining("no longer released");
 
@@ -215,7 +229,8 @@ class ReleasedColumnsTest {
     sql.run("SUBMIT JOB stopped AS CREATE TABLE summaries AS " + ASK);
     await().until(() -> CLUSTER.gateway().stats().arrivals > before);
     sql.run("ALTER TABLE tickets ALTER body RESET (released_by)");
-    assertThatThrownBy(() -> sql.run("WAIT FOR JOB stopped")).hasMessageContaining("tickets.body may not be sent");
+    assertThatThrownBy(() -> sql.run("WAIT FOR JOB stopped"))
+        .hasMessageContaining("tickets.body may not be sent");
   }
 
   @Test
@@ -234,7 +249,8 @@ class ReleasedColumnsTest {
         CREATE USER reader PASSWORD 'secret'; GRANT USAGE ON SCHEMA %s TO reader; GRANT SELECT ON tickets TO reader;
         GRANT USAGE ON MODEL small TO reader; GRANT USAGE ON MODEL internal TO reader"""
             .formatted(owner));
-    try (var reader = new Sql(DriverManager.getConnection(CLUSTER.nodes().jdbcUrl(0), "reader", "secret"))) {
+    try (var reader =
+        new Sql(DriverManager.getConnection(CLUSTER.nodes().jdbcUrl(0), "reader", "secret"))) {
       reader.run("SET search_path = " + owner);
       reader.run(ASK);
       assertFails(reader, alter + "secret SET (released_by = 'scrub')", "42501");
@@ -242,10 +258,13 @@ class ReleasedColumnsTest {
   }
 
   private List<String> rules() throws SQLException {
-    return sql.rows(
+    return sql
+        .rows(
             "SELECT table_name || '.' || column_name || ' ' || coalesce(released_by, '-') FROM system.column_models WHERE schema_name = '%s' ORDER BY 1"
                 .formatted(owner))
-        .stream().map(List::getFirst).toList();
+        .stream()
+        .map(List::getFirst)
+        .toList();
   }
 
   private boolean isRefused(String statement) {
@@ -253,7 +272,10 @@ class ReleasedColumnsTest {
       sql.run(statement);
       return false;
     } catch (SQLException e) {
-      assertThat((Throwable) e).as(statement).hasMessageContaining("may not be sent").hasFieldOrPropertyWithValue("SQLState", "42501");
+      assertThat((Throwable) e)
+          .as(statement)
+          .hasMessageContaining("may not be sent")
+          .hasFieldOrPropertyWithValue("SQLState", "42501");
       return true;
     }
   }
