@@ -36,7 +36,26 @@ reason to be stuck. A run's commit checks its own deadline once more, for the ca
 
 A schedule that fails each minute would add 10,000 notices in a week's outage of its receiver, and 1,000 such would fill the catalog. So a notifier keeps 1,000.
 
+## Quarantine
+
+| option | why not, or why |
+|---|---|
+| Let a worker's scan fail, and run the statement again without that file | Each bad file costs a new start, with its model calls, and the file has already shaped columns and types. Not built |
+| Hold back each file's rows until its end | A file is read in ranges by several workers, and may be larger than memory. Not built |
+| Read each new file to its end first, for its syntax alone | Chosen. The load that follows is the ordinary one, over fewer files, so it needs no new proof that it loses no row |
+
+The price is a second read of each new file, on the coordinator, while the statement is bound. That suits a night's delivery, and not a backlog of terabytes. Sharing it among
+the workers would need a query before the binding.
+
+22P04 covers both broken files and doubts that an option settles, and 58030 both a cut-off gzip stream and a full temporary disk. So the readers mark what is the file's own fault with a type,
+`MalformedFile`, and nothing else quarantines. A fault must also show in a second read. A wrong `delimiter` or `encoding` cannot be told from damage, so a quarantine remembers such options, and ends when they change.
+
+A quarantine notes which version the table had loaded, and holds only while that is so. It therefore needs no conflict with a racing load of the mended file.
+
 ## How it is checked
 
 `PipelineSimulationTest` runs random graphs on two real coordinators. It holds a start between its check and its commit, meanwhile changes the graph or lets the other
 coordinator overtake it, and sometimes crashes it. Each start in the log is compared with the model. `-Dseeds=100` runs more.
+
+`QuarantineTest` cuts files off and flips their bits, in each format and packing, and expects a quarantine exactly when a plain read of that file fails. It found that
+the xz decoder reports damage from `available()`, which had passed for a fault of the node.

@@ -17,6 +17,7 @@ import dev.lanternfish.tables.commit.FileExport;
 import dev.lanternfish.tables.commit.OutsideWrite;
 import dev.lanternfish.tables.derived.IndexFiles;
 import dev.lanternfish.tables.files.FileListing;
+import dev.lanternfish.tables.files.FileScreen;
 import dev.lanternfish.tables.files.Interpretation;
 import dev.lanternfish.tables.files.KnownColumns;
 import dev.lanternfish.tables.files.ParquetScanner;
@@ -124,7 +125,7 @@ public final class Storage implements Scanner, AutoCloseable {
     textScanner = new TextScanner(locations);
     indexFiles = new IndexFiles(this.store);
     loadedFiles = new LoadedFiles(this.store, locations);
-    loads = new Loads(locations, loadedFiles, this::describe);
+    loads = new Loads(locations, loadedFiles, this::describe, new FileScreen(locations, parquet));
     externalColumns = new ExternalColumns(path -> newestIceberg(path).columns(), EXTERNAL_PATIENCE);
   }
 
@@ -253,7 +254,7 @@ public final class Storage implements Scanner, AutoCloseable {
   public ScanSource files(
       String format, String path, Map<String, String> options, ZoneId zone, Interpretation kept) {
     TextOptions given = new TextOptions(options, zone);
-    for (String option : List.of(Loads.ON_CHANGE, Loads.MAY_DROP_ROWS)) {
+    for (String option : List.of(Loads.ON_CHANGE, Loads.ON_ERROR, Loads.MAY_DROP_ROWS)) {
       if (given.has(option)) {
         throw TextOptions.invalid(option, "needs only_new => true");
       }

@@ -103,7 +103,7 @@ public record TableEntry(
   }
 
   /** The name of the folder that has the table's files. It stays the same through renames. */
-  String folder() {
+  public String folder() {
     return FileNames.parse(FileNames.key(metadataLocation)).orElseThrow().folder();
   }
 

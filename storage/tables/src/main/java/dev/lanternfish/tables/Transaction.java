@@ -373,6 +373,32 @@ public final class Transaction implements AutoCloseable {
             Change.NONE.put(LoadRecord.PREFIX + folder, add.apply(LoadRecord.of(catalog, folder))));
   }
 
+  /**
+   * Takes the files that a path matches out of that record, and counts them. Conflicts with a
+   * transaction that first changes the record.
+   */
+  public int forgetLoads(TableName name, String path) {
+    relyOnColumns(name);
+    Table table = existing(name);
+    String folder = table.entry().folder();
+    LoadRecord seen = loadRecord(name);
+    Set<String> files = storage.loadedFiles().matching(seen, path);
+    if (!files.isEmpty()) {
+      LoadRecord rest =
+          storage.loadedFiles().without(seen, files, names.loadedFiles(table.metadata()));
+      update(
+          catalog -> {
+            if (!LoadRecord.of(catalog, folder).equals(seen)) {
+              throw new ConflictException(
+                  "another writer has changed the files that table \"%s\" has loaded"
+                      .formatted(name));
+            }
+            return Change.NONE.put(LoadRecord.PREFIX + folder, rest);
+          });
+    }
+    return files.size();
+  }
+
   /** Lets the commit pass this job's own {@link WriteClaim}. */
   public void actFor(String job) {
     claimant = job;

@@ -14,7 +14,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One statement about a job, or CANCEL QUERY. */
+/** One statement about a job, CANCEL QUERY, or FORGET FILES. */
 final class JobParser {
   private final Tokens tokens;
   private final Supplier<DataStatement> body;
@@ -50,6 +50,11 @@ final class JobParser {
     }
     if (tokens.accept("cancel", "query")) {
       return Optional.of(new UtilityStatement.CancelQuery(tokens.string()));
+    }
+    if (tokens.accept("forget", "files")) {
+      String pattern = tokens.string();
+      tokens.expect("for", "table");
+      return Optional.of(new UtilityStatement.ForgetFiles(pattern, tokens.qualifiedName()));
     }
     if (tokens.accept("resume", "job")) {
       return Optional.of(new JobStatement.ResumeJob(tokens.name()));

@@ -22,5 +22,7 @@ public sealed interface UtilityStatement extends Statement {
   record Explain(DataStatement statement, boolean analyze, JobStatement.@Nullable SubmitJob job)
       implements UtilityStatement {}
 
+  record ForgetFiles(String pattern, QualifiedName table) implements UtilityStatement {}
+
   record CancelQuery(String queryId) implements UtilityStatement {}
 }

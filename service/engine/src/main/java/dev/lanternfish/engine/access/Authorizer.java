@@ -54,6 +54,7 @@ public final class Authorizer {
           Stream.concat(
               on(copy.table(), Privilege.INSERT),
               copy.path() == null ? Stream.of() : administrator("read server-side files"));
+      case UtilityStatement.ForgetFiles _ -> administrator("forget loaded files");
       case UtilityStatement.CopyTo copy ->
           copy.path() == null ? Stream.of() : administrator("write server-side files");
     };

@@ -88,7 +88,7 @@ public final class Copies {
         return tag(count);
       }
       scope.tracked().noteAction();
-      try (var export = new SessionExport(scope, copy.path())) {
+      try (var export = new SessionExport(scope, ExportPath.of(copy.path(), scope.caller()))) {
         long count = encoding.write(rows.columns(), rows.stream().iterator(), export.content());
         export.commit();
         return tag(count);

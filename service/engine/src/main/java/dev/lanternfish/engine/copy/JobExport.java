@@ -82,6 +82,6 @@ public record JobExport(StatementScope scope, UtilityStatement.CopyTo copy) {
   }
 
   private String path() {
-    return requireNonNull(copy.path());
+    return ExportPath.of(requireNonNull(copy.path()), scope.caller());
   }
 }

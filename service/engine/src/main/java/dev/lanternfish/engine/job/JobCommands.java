@@ -14,6 +14,7 @@ import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.batch.BatchEntry;
 import dev.lanternfish.engine.batch.BatchOrder;
 import dev.lanternfish.engine.coordination.ClientCommit;
+import dev.lanternfish.engine.query.FileSources;
 import dev.lanternfish.engine.query.ResolvedNames;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.Services;
@@ -206,7 +207,10 @@ public final class JobCommands {
       throw new SqlException(failure.state(), "job \"" + name + "\": " + failure.message());
     }
     job.progress().remarks().forEach(scope.caller()::notice);
-    noticeOfMove(job).ifPresent(scope.caller()::notice);
+    definitionOf(job).flatMap(its -> noticeOfMove(name, its)).ifPresent(scope.caller()::notice);
+    definitionOf(job)
+        .flatMap(its -> FileSources.warningOf(its.files()))
+        .ifPresent(scope.caller()::notice);
     JobBatches.notices(new CatalogView(store.cached()), job).forEach(scope.caller()::notice);
     return Result.Rows.of(
         RESULT_COLUMNS,
@@ -214,18 +218,23 @@ public final class JobCommands {
         "SELECT %d");
   }
 
-  private Optional<Notice> noticeOfMove(JobEntry job) {
+  /** Empty once a later run has begun. */
+  private Optional<JobDefinition> definitionOf(JobEntry job) {
     var catalog = new CatalogView(store.cached());
     return catalog
         .get(JobEntry.KEYSPACE, job.name())
         .filter(latest -> latest.queryId().equals(job.queryId()))
-        .flatMap(_ -> catalog.get(JobDefinition.KEYSPACE, job.name()))
+        .flatMap(_ -> catalog.get(JobDefinition.KEYSPACE, job.name()));
+  }
+
+  private static Optional<Notice> noticeOfMove(String name, JobDefinition job) {
+    return Optional.of(job)
         .filter(definition -> definition.moves() != null)
         .map(
             definition ->
                 Notice.of(
                     "job \"%s\" met another writer, %s"
-                        .formatted(job.name(), outcomeOfMove(definition))));
+                        .formatted(name, outcomeOfMove(definition))));
   }
 
   private static String outcomeOfMove(JobDefinition job) {

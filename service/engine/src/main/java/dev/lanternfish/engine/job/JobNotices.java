@@ -9,6 +9,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.notify.Notification;
 import dev.lanternfish.engine.notify.Notification.Event;
+import dev.lanternfish.engine.query.FileSources;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -101,6 +102,10 @@ public final class JobNotices {
   static void committed(CatalogView catalog, String job) {
     JobEntry run = catalog.require(JobEntry.KEYSPACE, job);
     Alarm.ifLate(run, Instant.now()).ifPresent(late -> raise(catalog, run, late));
+    FileSources.quarantined(catalog.require(JobDefinition.KEYSPACE, job).files()).stream()
+        .limit(1)
+        .flatMap(file -> notifications(catalog, run, Event.QUARANTINED, file.state(), "").stream())
+        .forEach(each -> each.add(catalog));
     forget(catalog, job);
   }
 

@@ -9,6 +9,7 @@ import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.ColumnDefinition;
@@ -17,6 +18,7 @@ import dev.lanternfish.tables.files.Interpretation;
 import dev.lanternfish.tables.load.Load;
 import dev.lanternfish.tables.load.LoadRecord;
 import dev.lanternfish.tables.load.Loads;
+import dev.lanternfish.tables.load.QuarantinedFile;
 import dev.lanternfish.tables.text.TextOptions;
 import java.time.ZoneId;
 import java.util.List;
@@ -113,6 +115,25 @@ public final class FileSources {
    */
   public static boolean hasNewFiles(Map<String, ScanSource> pinned) {
     return !loads(pinned).isEmpty();
+  }
+
+  public static List<QuarantinedFile> quarantined(Map<String, ScanSource> pinned) {
+    return loads(pinned).stream().flatMap(load -> load.quarantined().stream()).toList();
+  }
+
+  /** What a load's user must be told, if it has set files aside. */
+  public static Optional<Notice> warningOf(Map<String, ScanSource> pinned) {
+    List<QuarantinedFile> files = quarantined(pinned);
+    return files.stream()
+        .findFirst()
+        .map(
+            first ->
+                Notice.warning(
+                    SqlState.WARNING,
+                    files.size() == 1
+                        ? "1 file was quarantined: " + first.error()
+                        : "%d files were quarantined, which system.loaded_files lists. The first: %s"
+                            .formatted(files.size(), first.error())));
   }
 
   /** The pins with which the next binding finds no further new file, and all else afresh. */

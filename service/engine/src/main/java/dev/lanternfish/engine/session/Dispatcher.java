@@ -12,6 +12,7 @@ import dev.lanternfish.engine.admin.ModelCommands;
 import dev.lanternfish.engine.copy.Copies;
 import dev.lanternfish.engine.ddl.SchemaCommands;
 import dev.lanternfish.engine.explain.Explains;
+import dev.lanternfish.engine.job.ForgetFiles;
 import dev.lanternfish.engine.job.JobCommands;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.query.Queries;
@@ -136,6 +137,8 @@ final class Dispatcher {
       case UtilityStatement.CopyFrom copy ->
           new Result.Command(new Copies(scope, client).from(copy));
       case UtilityStatement.CopyTo copy -> new Result.Command(new Copies(scope, client).to(copy));
+      case UtilityStatement.ForgetFiles forget ->
+          new Result.Command(ForgetFiles.run(scope, forget));
       case UtilityStatement.Explain explain -> Explains.run(scope, explain);
       case UtilityStatement.CancelQuery cancel -> cancel(scope, cancel.queryId());
     };
@@ -162,7 +165,9 @@ final class Dispatcher {
           TransactionStatement _ ->
           false;
       case UtilityStatement.Explain explain -> explain.analyze() && writes(explain.statement());
-      case UtilityStatement utility -> utility instanceof UtilityStatement.CopyFrom;
+      case UtilityStatement utility ->
+          utility instanceof UtilityStatement.CopyFrom
+              || utility instanceof UtilityStatement.ForgetFiles;
       case DataStatement _,
           SchemaStatement _,
           ModelStatement _,

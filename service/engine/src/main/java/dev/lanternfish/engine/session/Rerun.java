@@ -81,7 +81,8 @@ final class Rerun {
   static boolean isRepeatable(Statement statement) {
     return switch (statement) {
       case DataStatement data -> !(data instanceof DataStatement.Query);
-      case SchemaStatement _, AccessStatement _, ModelStatement _ -> true;
+      case SchemaStatement _, AccessStatement _, ModelStatement _, UtilityStatement.ForgetFiles _ ->
+          true;
       case JobStatement _, SessionStatement _, TransactionStatement _, UtilityStatement _ -> false;
     };
   }

@@ -2,15 +2,26 @@ package dev.lanternfish.engine.system;
 
 import com.google.common.base.Strings;
 import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.NotifierEntry;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.engine.job.Notifiers;
 import dev.lanternfish.engine.job.Schedules;
 import dev.lanternfish.engine.notify.Notification;
 import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.tables.TableEntry;
+import dev.lanternfish.tables.TableName;
+import dev.lanternfish.tables.load.LoadRecord;
+import dev.lanternfish.tables.load.Loads;
+import dev.lanternfish.tables.load.QuarantinedFile;
+import dev.lanternfish.tables.load.RecordedFile;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The tables of the system schema about schedules, and what they need. */
@@ -21,6 +32,12 @@ final class PipelineTables {
       NotifierEntry entry, boolean inFull, List<Notification> unsent, @Nullable String error) {
     @Nullable Instant oldest() {
       return unsent.stream().map(Notification::at).min(Comparator.naturalOrder()).orElse(null);
+    }
+  }
+
+  private record File(TableName table, RecordedFile recorded) {
+    Optional<QuarantinedFile> fault() {
+      return Optional.ofNullable(recorded.quarantine());
     }
   }
 
@@ -78,6 +95,39 @@ final class PipelineTables {
                     Notification.unsent(latest, each.name()),
                     errors.get(each.name())))
         .toList();
+  }
+
+  /** Only an administrator may name files, so only one sees them. */
+  static BuiltInTable<?> loadedFiles() {
+    return BuiltInTable.inSystem("loaded_files", PipelineTables::files)
+        .text("table_name", file -> file.table().name())
+        .text("path", file -> file.recorded().path())
+        .text("state", file -> file.fault().isEmpty() ? "loaded" : "quarantined")
+        .text("error", file -> file.fault().map(QuarantinedFile::error).orElse(null))
+        .instant("loaded_at", file -> file.recorded().at())
+        .text("table_schema", file -> file.table().schema())
+        .text("error_code", file -> file.fault().map(held -> held.state().code()).orElse(null));
+  }
+
+  private static List<File> files(StatementScope scope) {
+    List<File> files = new ArrayList<>();
+    if (scope.principal().administrator()) {
+      // The records in a job's own snapshot may have been collected.
+      CatalogSnapshot catalog =
+          scope.tracked().job() == null
+              ? scope.transaction().tableCatalog()
+              : scope.services().catalog().cached();
+      Loads loads = scope.services().storage().loads();
+      for (RelationEntry relation : new CatalogView(catalog).list(Keyspace.RELATIONS)) {
+        if (relation.body() instanceof RelationEntry.Stored) {
+          TableName name = relation.tableName();
+          TableEntry.find(catalog, name).stream()
+              .flatMap(table -> loads.list(LoadRecord.of(catalog, table.folder())).stream())
+              .forEach(recorded -> files.add(new File(name, recorded)));
+        }
+      }
+    }
+    return files;
   }
 
   private static @Nullable String joined(List<String> names) {

@@ -63,6 +63,7 @@ final class SystemTables {
         PipelineTables.schedules(),
         PipelineTables.dependencies(),
         PipelineTables.notifiers(),
+        PipelineTables.loadedFiles(),
         nodes(),
         usage(),
         erasures(),

@@ -132,6 +132,7 @@ public final class Writes {
           "another writer changed the rows that the job's new files change. Nothing was loaded: drop the job and submit it again");
     }
     scope.transaction().changeTables().recordLoads(table(target).name(), loads);
+    FileSources.warningOf(scope.caller().pinnedFiles()).ifPresent(scope.caller()::notice);
   }
 
   private static String tag(DataStatement statement) {

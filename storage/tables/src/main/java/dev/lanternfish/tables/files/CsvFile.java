@@ -13,6 +13,7 @@ import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.Lines;
 import dev.lanternfish.tables.text.Lookahead;
 import dev.lanternfish.tables.text.Loss;
+import dev.lanternfish.tables.text.MalformedFile;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
 import java.io.InputStream;
@@ -205,7 +206,7 @@ final class CsvFile implements TextFile {
     for (String written : header) {
       String name = written.isEmpty() ? "column" + (names.size() + 1) : written;
       if (name.indexOf(0) >= 0) {
-        throw Line.malformed(
+        throw MalformedFile.at(
             headerLine,
             "the name of column "
                 + (names.size() + 1)
@@ -233,6 +234,23 @@ final class CsvFile implements TextFile {
     if (!known.containsAll(names)) {
       var _ = guess(guesses, known, _ -> mayGoOn.getAsBoolean());
     }
+  }
+
+  @Override
+  public long verify() {
+    long rows = 0;
+    for (; next() instanceof Line line; rows++) {
+      CancellationCheck.spend(1);
+      for (String field : line.fields()) {
+        if (field != null && field.indexOf(TextOptions.UNDECODABLE) >= 0) {
+          throw new MalformedFile(
+              SqlState.CHARACTER_NOT_IN_REPERTOIRE,
+              "line " + line.number() + ": " + TextOptions.UNDECODABLE_PROBLEM,
+              null);
+        }
+      }
+    }
+    return rows;
   }
 
   private long guess(Map<String, TypeGuess> guesses, Set<String> known, LongPredicate wanted) {
@@ -351,11 +369,11 @@ final class CsvFile implements TextFile {
     if (line != null && line.fields().size() != names.size()) {
       List<@Nullable String> fields = line.fields();
       if (fields.size() < names.size()) {
-        throw Line.malformed(
+        throw MalformedFile.at(
             line.number(), "missing data for column \"" + names.get(fields.size()) + "\"");
       }
       if (line.withoutEmptyFieldsAfter(names.size()).fields().size() > names.size()) {
-        throw Line.malformed(
+        throw MalformedFile.at(
             line.number(),
             "more fields than the "
                 + names.size()

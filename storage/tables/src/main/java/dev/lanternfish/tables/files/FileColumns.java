@@ -39,6 +39,7 @@ public final class FileColumns {
       List.of(
           "only_new",
           "on_change",
+          "on_error",
           "may_drop_rows",
           "filename",
           "lossy",

@@ -26,6 +26,7 @@ import dev.lanternfish.tables.text.CsvLines;
 import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.Lines;
 import dev.lanternfish.tables.text.Loss;
+import dev.lanternfish.tables.text.MalformedFile;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
 import java.io.FilterInputStream;
@@ -154,6 +155,26 @@ final class JsonFile implements TextFile {
   }
 
   @Override
+  public long verify() {
+    IOSupplier<Boolean> pass =
+        () -> {
+          Set<String> names = new HashSet<>();
+          for (String key; (key = parser.nextFieldName()) != null; parser.skipChildren()) {
+            if (!names.add(Line.name(key))) {
+              throw sameKeys();
+            }
+            parser.nextToken();
+          }
+          return true;
+        };
+    long rows = 0;
+    for (; nextRow(pass) != null; rows++) {
+      CancellationCheck.spend(1);
+    }
+    return rows;
+  }
+
+  @Override
   public TextOptions options() {
     return options;
   }
@@ -265,7 +286,7 @@ final class JsonFile implements TextFile {
   }
 
   private SqlException sameKeys() {
-    return Line.malformed(line, "two keys differ only in case");
+    return MalformedFile.at(line, "two keys differ only in case");
   }
 
   /** The value that the parser is at. */
@@ -405,7 +426,7 @@ final class JsonFile implements TextFile {
       }
       line = parser.currentTokenLocation().getLineNr();
       if (token != JsonToken.START_OBJECT) {
-        throw Line.malformed(line, "a row must be a JSON object");
+        throw MalformedFile.at(line, "a row must be a JSON object");
       }
       return reader.get();
     } catch (JsonProcessingException e) {
@@ -418,9 +439,11 @@ final class JsonFile implements TextFile {
                   .map(Map.Entry::getValue)
                   .findFirst()
                   .orElse("invalid JSON");
-      throw Line.malformed(
-          parser.currentLocation().getLineNr(),
-          problem + " near character " + parser.currentLocation().getColumnNr());
+      int at = parser.currentLocation().getLineNr();
+      String placed = problem + " near character " + parser.currentLocation().getColumnNr();
+      throw e instanceof StreamConstraintsException
+          ? Line.malformed(at, placed)
+          : MalformedFile.at(at, placed);
     } catch (IOException e) {
       throw TextOptions.unreadable(e);
     }

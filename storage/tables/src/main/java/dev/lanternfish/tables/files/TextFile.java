@@ -34,6 +34,9 @@ sealed interface TextFile permits CsvFile, JsonFile {
       BooleanSupplier mayGoOn,
       Consumer<Collection<String>> records);
 
+  /** Reads all its records for their syntax alone, and counts them. */
+  long verify();
+
   /**
    * What a scan wants of a file.
    *

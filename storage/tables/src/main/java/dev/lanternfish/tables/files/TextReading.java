@@ -103,7 +103,7 @@ record TextReading(Scan scan, TextOptions options) {
             scan.columns(),
             file.options(),
             FieldParser.Types.GUESSED,
-            RejectedRows.of(options))
+            RejectedRows.none())
         .withDefaults(defaults)
         .guardingCasts(position -> castsOf(source(), position));
   }

@@ -9,6 +9,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -43,10 +44,7 @@ record FilePattern(ObjectStore store, String key) {
    * files that those markers show not to be committed.
    */
   List<ObjectStore.Listed> matches() {
-    String glob =
-        key.contains("*") || key.contains("?")
-            ? key
-            : key.isEmpty() ? "**" : key.replaceFirst("/*\\z", "/**");
+    String glob = glob();
     String prefix = glob.replaceFirst("(?s)[*?].*", "");
     String folder = prefix.substring(0, prefix.lastIndexOf('/') + 1);
     Pattern pattern = regex(glob);
@@ -79,6 +77,20 @@ record FilePattern(ObjectStore store, String key) {
             withMarkers(listed, prefix, folder),
             () -> withMarkers(store.list(prefix), prefix, folder));
     return commits.ofStreams(committed, streamLogs(listed, folder));
+  }
+
+  private String glob() {
+    return key.contains("*") || key.contains("?")
+        ? key
+        : key.isEmpty() ? "**" : key.replaceFirst("/*\\z", "/**");
+  }
+
+  /** The same test of names, for URIs of files that need not exist any more. */
+  Predicate<String> ofUris() {
+    String glob = Locations.plain(store.uri("") + glob());
+    int folder = glob.replaceFirst("(?s)[*?].*", "").lastIndexOf('/') + 1;
+    Pattern pattern = regex(glob);
+    return uri -> pattern.matcher(uri).matches() && !HIDDEN.matcher(uri.substring(folder)).find();
   }
 
   /** A listing by the start of a name lacks the markers that lie beside its files. */

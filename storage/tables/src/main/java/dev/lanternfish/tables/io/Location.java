@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -151,6 +152,14 @@ public record Location(ObjectStore store, String key, ScanSource.@Nullable File 
   /** The same files in any number, without digests. */
   public Stream<ScanSource.File> allMatches() {
     return matches().stream().map(this::file);
+  }
+
+  /** Those of some {@link Locations#plain} URIs that this path would match. It asks no store. */
+  public Set<String> matchesAmong(Set<String> uris) {
+    String exact = Locations.plain(uri());
+    return uris.contains(exact)
+        ? Set.of(exact)
+        : Set.copyOf(uris.stream().filter(new FilePattern(store, key).ofUris()).toList());
   }
 
   /** Whether nothing has touched this file since an earlier statement found it. Reads nothing. */

@@ -26,6 +26,7 @@ public record Load(ScanSource.Files source) {
   private static final String CHANGED = "columns that the load records";
   private static final String NARROWED = "some files wait";
   private static final String ACCEPTS = "accepts files in doubt";
+  private static final String QUARANTINES = "files that it quarantines";
   private static final String REPLACES = "reloads ";
 
   public static Optional<Load> of(ScanSource source) {
@@ -90,7 +91,23 @@ public record Load(ScanSource.Files source) {
   }
 
   public boolean recordsNothing() {
-    return source.files().isEmpty() && !acceptsFilesInDoubt();
+    return source.files().isEmpty()
+        && !acceptsFilesInDoubt()
+        && !source.options().containsKey(QUARANTINES);
+  }
+
+  /** The new files that it leaves out, since they are malformed. */
+  public List<QuarantinedFile> quarantined() {
+    return List.of(
+        Json.read(
+            source.options().getOrDefault(QUARANTINES, "[]").getBytes(UTF_8),
+            QuarantinedFile[].class));
+  }
+
+  Load quarantining(List<QuarantinedFile> files) {
+    return files.isEmpty()
+        ? this
+        : new Load(source.withOption(QUARANTINES, new String(Json.write(files), UTF_8)));
   }
 
   /** Whether it takes recorded files for unchanged that were touched before they had a digest. */

@@ -1,6 +1,7 @@
 package dev.lanternfish.tables.load;
 
 import static java.util.stream.Collectors.toMap;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonInclude;
@@ -12,6 +13,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Multimaps;
 import com.google.errorprone.annotations.Keep;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
@@ -20,6 +22,7 @@ import dev.lanternfish.tables.files.KnownColumns;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
 import dev.lanternfish.tables.load.LoadRecord.Segment;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -27,7 +30,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -36,7 +42,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Reads and writes the segments of {@link LoadRecord}s. Thread-safe; methods block. */
 public final class LoadedFiles {
-  /** A file takes about 300 bytes of heap. */
+  /** About what a file takes of the heap. */
+  private static final int BYTES_PER_FILE = 300;
+
   private static final int CACHED_FILES = 300_000;
 
   /** One load reads about so much to add digests that 0.4.0 did not take. */
@@ -49,6 +57,7 @@ public final class LoadedFiles {
    * @param digested files of earlier segments, with a digest if they could still be read for one
    * @param parts for each of the files, its {@link FilePart}. Those that 0.5.0 or an earlier
    *     release loaded have null, or the list is empty.
+   * @param times the same, for when each was loaded
    */
   private record Stored(
       List<ScanSource.File> files,
@@ -56,40 +65,51 @@ public final class LoadedFiles {
       List<FormerFeed> feeds,
       @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
           List<ScanSource.File> digested,
-      @JsonSetter(nulls = Nulls.AS_EMPTY) List<@Nullable String> parts) {
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<@Nullable String> parts,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) List<@Nullable Instant> times,
+      @JsonSetter(nulls = Nulls.AS_EMPTY) @JsonInclude(JsonInclude.Include.NON_EMPTY)
+          List<QuarantinedFile> quarantined) {
     /** 0.4.0 wrote only the list. */
     @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
     @Keep
     static Stored of(List<ScanSource.File> files) {
-      return new Stored(files, List.of(), List.of(), List.of(), List.of());
+      return new Stored(files, List.of(), List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     Stream<Entry> entries() {
       return IntStream.range(0, files.size())
-          .mapToObj(i -> new Entry(files.get(i), parts.isEmpty() ? null : parts.get(i)));
+          .mapToObj(
+              i ->
+                  new Entry(
+                      files.get(i),
+                      parts.isEmpty() ? null : parts.get(i),
+                      times.isEmpty() ? null : times.get(i)));
     }
   }
 
   /** A loaded file, and which {@link FilePart} of it was read, if that is known. */
-  private record Entry(ScanSource.File file, @Nullable String part) {}
+  private record Entry(ScanSource.File file, @Nullable String part, @Nullable Instant time) {}
 
   /**
    * A segment's files by URI, and its columns and feeds by name.
    *
    * @param respelled those of the files whose URI is not plain, by the plain one
+   * @param quarantined by their plain URIs
    */
   private record Content(
       Map<String, Entry> files,
       ListMultimap<String, Entry> respelled,
       Map<String, KnownColumn> columns,
       Map<String, FormerFeed> feeds,
-      Map<String, ScanSource.File> digested) {
+      Map<String, ScanSource.File> digested,
+      Map<String, QuarantinedFile> quarantined) {
     /** Of those with one name, the last counts. */
     static Content of(
         Stream<Entry> files,
         Stream<KnownColumn> columns,
         Stream<FormerFeed> feeds,
-        Stream<ScanSource.File> digested) {
+        Stream<ScanSource.File> digested,
+        Stream<QuarantinedFile> quarantined) {
       Map<String, FormerFeed> oldestFirst = new LinkedHashMap<>();
       feeds.forEachOrdered(
           feed -> {
@@ -105,7 +125,23 @@ public final class LoadedFiles {
           columns.collect(
               toMap(KnownColumn::name, column -> column, (_, later) -> later, LinkedHashMap::new)),
           oldestFirst,
-          byUri(digested, ScanSource.File::uri));
+          byUri(digested, ScanSource.File::uri),
+          byUri(quarantined, each -> Locations.plain(each.file().uri())));
+    }
+
+    /** All that some segments say, but nothing of the files with some plain URIs. */
+    static Content merged(List<Content> oldestFirst, Set<String> forgotten) {
+      Predicate<ScanSource.File> stays = file -> !forgotten.contains(Locations.plain(file.uri()));
+      return of(
+          flat(oldestFirst, Content::files).filter(entry -> stays.test(entry.file)),
+          flat(oldestFirst, Content::columns),
+          flat(oldestFirst, Content::feeds),
+          flat(oldestFirst, Content::digested).filter(stays),
+          flat(oldestFirst, Content::quarantined).filter(each -> stays.test(each.file())));
+    }
+
+    static <T> Stream<T> flat(List<Content> segments, Function<Content, Map<String, T>> part) {
+      return segments.stream().flatMap(each -> part.apply(each).values().stream());
     }
 
     Stream<Entry> spellingsOf(String plain) {
@@ -135,6 +171,34 @@ public final class LoadedFiles {
     /** Empty unless the file is loaded, and the record says which {@link FilePart} was read. */
     Optional<String> part(ScanSource.File now) {
       return entry(now).map(Entry::part);
+    }
+
+    /** Empty once the table has loaded another version of the file. */
+    Optional<QuarantinedFile> quarantined(ScanSource.File now) {
+      String plain = Locations.plain(now.uri());
+      return newestFirst.stream()
+          .map(each -> each.quarantined.get(plain))
+          .filter(Objects::nonNull)
+          .findFirst()
+          .filter(held -> Objects.equals(held.loadedBefore(), file(now).orElse(null)));
+    }
+
+    /** A loaded file whose later version is in quarantine counts as quarantined. */
+    List<RecordedFile> all() {
+      Map<String, RecordedFile> byUri = new TreeMap<>();
+      Content.flat(newestFirst.reversed(), Content::files)
+          .forEach(
+              entry -> {
+                CancellationCheck.spend(BYTES_PER_FILE);
+                byUri.put(entry.file.uri(), new RecordedFile(entry.file.uri(), null, entry.time));
+              });
+      Content.flat(newestFirst, Content::quarantined)
+          .flatMap(each -> quarantined(each.file()).stream())
+          .forEach(
+              held ->
+                  byUri.put(
+                      held.file().uri(), new RecordedFile(held.file().uri(), held, held.at())));
+      return List.copyOf(byUri.values());
     }
 
     private Optional<Entry> entry(ScanSource.File now) {
@@ -191,8 +255,9 @@ public final class LoadedFiles {
       Content all =
           Content.of(
               Stream.empty(),
-              newestFirst.reversed().stream().flatMap(each -> each.columns.values().stream()),
-              newestFirst.reversed().stream().flatMap(each -> each.feeds.values().stream()),
+              Content.flat(newestFirst.reversed(), Content::columns),
+              Content.flat(newestFirst.reversed(), Content::feeds),
+              Stream.empty(),
               Stream.empty());
       return FormerFeed.fold(all.feeds.values(), all.columns.values());
     }
@@ -220,6 +285,7 @@ public final class LoadedFiles {
               (segment, content) ->
                   segment.files()
                       + content.digested.size()
+                      + 3 * content.quarantined.size()
                       + content.columns.size()
                       + content.feeds.values().stream()
                           .mapToInt(feed -> 1 + feed.columns().size() / 2)
@@ -233,7 +299,12 @@ public final class LoadedFiles {
 
   Lookup in(LoadRecord record) {
     Content oldest =
-        Content.of(Stream.empty(), Stream.empty(), record.feeds().stream(), Stream.empty());
+        Content.of(
+            Stream.empty(),
+            Stream.empty(),
+            record.feeds().stream(),
+            Stream.empty(),
+            Stream.empty());
     return new Lookup(
         Stream.concat(record.segments().reversed().stream().map(this::read), Stream.of(oldest))
             .toList(),
@@ -266,27 +337,38 @@ public final class LoadedFiles {
                 Stream.empty(),
                 Stream.concat(
                         in(newest).dueForDigest().reversed().stream(), accepted(loads, in(newest)))
-                    .map(file -> locations.resolve(file).withDigest(file))),
+                    .map(file -> locations.resolve(file).withDigest(file)),
+                loads.stream().flatMap(load -> load.quarantined().stream())),
             keys.get());
     List<Segment> parts = newest.dueForMerge();
     if (parts.isEmpty()) {
       return record -> record.adding(own);
     }
-    List<Content> older = parts.stream().map(this::read).toList();
-    Segment merged =
-        write(
-            Content.of(
-                older.stream().flatMap(part -> part.files.values().stream()),
-                older.stream().flatMap(part -> part.columns.values().stream()),
-                older.stream().flatMap(part -> part.feeds.values().stream()),
-                older.stream().flatMap(part -> part.digested.values().stream())),
-            keys.get());
+    Segment merged = merge(parts, Set.of(), keys.get());
     return record -> record.merging(parts, merged).adding(own);
+  }
+
+  private Segment merge(List<Segment> parts, Set<String> forgotten, String key) {
+    return write(Content.merged(parts.stream().map(this::read).toList(), forgotten), key);
+  }
+
+  /** The plain URIs of the loaded and the quarantined files that a reader's path matches. */
+  public Set<String> matching(LoadRecord record, String path) {
+    return locations
+        .resolve(path)
+        .matchesAmong(
+            in(record).all().stream().map(file -> Locations.plain(file.uri())).collect(toSet()));
+  }
+
+  /** Stores a record without some of those. It keeps the columns that they have shown. */
+  public LoadRecord without(LoadRecord record, Set<String> forgotten, String key) {
+    return new LoadRecord(List.of(merge(record.segments(), forgotten, key)), record.feeds());
   }
 
   private static Stream<Entry> entriesOf(Load load) {
     String part = FilePart.in(load.source());
-    return load.source().files().stream().map(file -> new Entry(file, part));
+    Instant now = Instant.now();
+    return load.source().files().stream().map(file -> new Entry(file, part, now));
   }
 
   /** The files in doubt as they are now. There may be more than one statement could read. */
@@ -305,7 +387,9 @@ public final class LoadedFiles {
                 List.copyOf(content.columns.values()),
                 List.copyOf(content.feeds.values()),
                 List.copyOf(content.digested.values()),
-                content.files.values().stream().<@Nullable String>map(Entry::part).toList()));
+                content.files.values().stream().<@Nullable String>map(Entry::part).toList(),
+                content.files.values().stream().<@Nullable Instant>map(Entry::time).toList(),
+                List.copyOf(content.quarantined.values())));
     store.put(key, bytes);
     Segment segment = new Segment(key, content.files.size(), bytes.length);
     segments.put(segment, content);
@@ -323,7 +407,8 @@ public final class LoadedFiles {
               stored.entries(),
               stored.columns.stream(),
               stored.feeds.stream(),
-              stored.digested.stream());
+              stored.digested.stream(),
+              stored.quarantined.stream());
       segments.put(segment, content);
     }
     return content;

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.load;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.google.common.base.Ascii;
@@ -8,6 +10,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.files.FileColumns;
 import dev.lanternfish.tables.files.FileListing;
+import dev.lanternfish.tables.files.FileScreen;
 import dev.lanternfish.tables.files.KnownColumns;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.io.Locations;
@@ -15,12 +18,14 @@ import dev.lanternfish.tables.text.TextOptions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Chooses the files of calls with {@code only_new}. Thread-safe; methods block. */
 public final class Loads {
   public static final String ON_CHANGE = "on_change";
+  public static final String ON_ERROR = "on_error";
   public static final String MAY_DROP_ROWS = "may_drop_rows";
 
   private static final int REMEMBERED_FILES = 100_000;
@@ -42,12 +47,14 @@ public final class Loads {
   private final Locations locations;
   private final LoadedFiles segments;
   private final Describer describer;
+  private final Quarantine quarantine;
 
   /** For a file whose tag has moved, the loaded one that it equals. Finding that out reads it. */
   private final Cache<ScanSource.File, ScanSource.File> unchanged =
       Caffeine.newBuilder().maximumSize(REMEMBERED_FILES).build();
 
-  public Loads(Locations locations, LoadedFiles segments, Describer describer) {
+  public Loads(Locations locations, LoadedFiles segments, Describer describer, FileScreen screen) {
+    quarantine = new Quarantine(screen);
     this.locations = locations;
     this.segments = segments;
     this.describer = describer;
@@ -56,6 +63,7 @@ public final class Loads {
   /** Chooses the files of a call that a table's record lacks. */
   public Load choose(Call call, LoadRecord record) {
     OnChange onChange = onChange(call.options);
+    boolean quarantines = Quarantine.isWanted(call.options) && !call.format.equals("iceberg");
     // A bad value fails the statement even while there is no file.
     var _ = call.options.flag(MAY_DROP_ROWS, false);
     LoadedFiles.Lookup loaded = segments.in(record);
@@ -73,11 +81,18 @@ public final class Loads {
                     anyInDoubt.set(true);
                   }
                   return loaded
-                      .file(now)
-                      .map(then -> isReloaded(at, loaded.withDigest(then), now, onChange))
-                      .orElse(true);
+                          .file(now)
+                          .map(then -> isReloaded(at, loaded.withDigest(then), now, onChange))
+                          .orElse(true)
+                      && !(quarantines && Quarantine.holds(call, loaded, at, now));
                 });
-    ScanSource.Files found = describe(call, files, loaded).source();
+    List<QuarantinedFile> malformed =
+        quarantines ? quarantine.find(call, files, loaded) : List.of();
+    Set<ScanSource.File> left = malformed.stream().map(QuarantinedFile::file).collect(toSet());
+    ScanSource.Files found =
+        describe(call, files.stream().filter(file -> !left.contains(file)).toList(), loaded)
+            .quarantining(malformed)
+            .source();
     var load = new Load(FileListing.notingFormerFolders(found, List.copyOf(onePerFolder.values())));
     return anyInDoubt.get() ? load.acceptingFilesInDoubt() : load;
   }
@@ -123,7 +138,13 @@ public final class Loads {
     }
     files.forEach(file -> requireSamePart(call, loaded, file));
     return describe(
-        call, files.stream().filter(file -> !loaded.hasOvertaken(load, file)).toList(), loaded);
+            call, files.stream().filter(file -> !loaded.hasOvertaken(load, file)).toList(), loaded)
+        .quarantining(load.quarantined());
+  }
+
+  /** Each file that a record has, once. */
+  public List<RecordedFile> list(LoadRecord record) {
+    return segments.in(record).all();
   }
 
   /** Adds what later loads compare their files with. It reads local files to their ends. */

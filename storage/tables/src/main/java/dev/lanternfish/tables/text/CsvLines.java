@@ -212,7 +212,7 @@ public final class CsvLines implements Lines {
     SqlException failure(CsvParseException e) {
       return String.valueOf(Throwables.getRootCause(e).getMessage()).contains("buffer size")
           ? tooLong(getStartingLineNumber())
-          : Line.malformed(
+          : MalformedFile.at(
               getStartingLineNumber(),
               "field "
                   + (fields.size() + 1)

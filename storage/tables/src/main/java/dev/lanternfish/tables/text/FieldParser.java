@@ -170,9 +170,7 @@ public final class FieldParser {
 
   private Object value(String field) {
     if (field.indexOf(TextOptions.UNDECODABLE) >= 0) {
-      throw new SqlException(
-          SqlState.CHARACTER_NOT_IN_REPERTOIRE,
-          "a zero byte, or bytes that are invalid in the file's encoding; name another with the option encoding, such as 'WIN1252'");
+      throw new SqlException(SqlState.CHARACTER_NOT_IN_REPERTOIRE, TextOptions.UNDECODABLE_PROBLEM);
     }
     // Only the reader of JSON guesses jsonb, and it has normalized the text.
     if (type.kind() == Kind.TEXT || (type.kind() == Kind.JSONB && types == Types.GUESSED)) {

@@ -54,14 +54,15 @@ final class GuardedCsv extends Reader {
   /** A field as the file has it. */
   String restore(String field, boolean quoted, long line, int index) {
     if (field.endsWith(END) && field.endsWith(lineEnd + END)) {
-      throw Line.malformed(line, "the quote that opens field " + (index + 1) + " is never closed");
+      throw MalformedFile.at(
+          line, "the quote that opens field " + (index + 1) + " is never closed");
     }
     if (field.indexOf(HIDDEN) < 0) {
       return field;
     }
     String restored = ALL_HIDDEN.matcher(field).replaceAll(String.valueOf(strayBreak));
     if (!quoted && restored.indexOf(strayBreak) >= 0) {
-      throw Line.malformed(
+      throw MalformedFile.at(
           line,
           "field " + (index + 1) + " has no quotes, but a line break unlike the first line's");
     }

@@ -31,7 +31,7 @@ public interface Lines {
       if (skips) {
         return null;
       }
-      throw Line.malformed(
+      throw MalformedFile.at(
           line.number(),
           "missing data: from here on only the first field is filled; if that is a report's footer, give the option footer as 'skip'");
     };

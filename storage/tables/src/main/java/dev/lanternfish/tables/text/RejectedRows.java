@@ -1,9 +1,11 @@
 package dev.lanternfish.tables.text;
 
 import dev.lanternfish.core.SqlException;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /** What becomes of a row with a value that its column cannot take: COPY's ON_ERROR. */
@@ -25,6 +27,11 @@ public final class RejectedRows {
    * out. Turn it on for a dirty file, with a {@code reject_limit}. Its gain was not measured, and
    * it has no journal entry.
    */
+  /** For the readers, whose option {@code on_error} is about whole files. */
+  public static RejectedRows none() {
+    return of(new TextOptions(Map.of(), ZoneOffset.UTC));
+  }
+
   public static RejectedRows of(TextOptions options) {
     boolean ignores =
         switch (options.text("on_error", "stop").toLowerCase(Locale.ROOT)) {

@@ -8,6 +8,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.format.Encodings;
 import dev.lanternfish.expr.format.TextFormat;
+import java.io.CharConversionException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -33,6 +34,9 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
    * Stands for bytes that are not valid in the encoding, so that the error can name their field.
    */
   public static final char UNDECODABLE = 0;
+
+  public static final String UNDECODABLE_PROBLEM =
+      "a zero byte, or bytes that are invalid in the file's encoding; name another with the option encoding, such as 'WIN1252'";
 
   public TextOptions allowing(String... names) {
     for (String name : values.keySet()) {
@@ -185,8 +189,10 @@ public record TextOptions(Map<String, String> values, ZoneId zone) {
   }
 
   public static SqlException unreadable(IOException cause) {
-    return new SqlException(
-        SqlState.IO_ERROR, "could not read the input: " + cause.getMessage(), cause);
+    String message = "could not read the input: " + cause.getMessage();
+    return cause instanceof MalformedFile.Damage || cause instanceof CharConversionException
+        ? new MalformedFile(SqlState.IO_ERROR, message, cause)
+        : new SqlException(SqlState.IO_ERROR, message, cause);
   }
 
   private Object parse(String name, SqlType type, Object otherwise) {

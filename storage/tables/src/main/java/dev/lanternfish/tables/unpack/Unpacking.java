@@ -1,11 +1,13 @@
 package dev.lanternfish.tables.unpack;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.Iterators;
 import dev.lanternfish.core.LargeStep;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.tables.text.MalformedFile;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.workbook.SheetAsCsv;
 import java.io.BufferedInputStream;
@@ -21,9 +23,11 @@ import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.apache.commons.compress.compressors.bzip2.BZip2CompressorInputStream;
 import org.apache.commons.compress.compressors.gzip.GzipCompressorInputStream;
+import org.apache.commons.io.function.IOIntSupplier;
 import org.apache.commons.io.input.CloseShieldInputStream;
 import org.jspecify.annotations.Nullable;
 import org.tukaani.xz.ArrayCache;
+import org.tukaani.xz.MemoryLimitException;
 import org.tukaani.xz.XZInputStream;
 
 /** Finds the text in a file that may be compressed, an archive or a workbook, whatever its name. */
@@ -38,6 +42,7 @@ public final class Unpacking {
   /** An archive can contain itself. */
   private static final int MAX_DEPTH = 3;
 
+  private static final String DAMAGED = "the compressed data is damaged or cut off";
   private static final String ZIP = ZipEnd.ENTRY;
   private static final String EMPTY_ZIP = ZipEnd.LAST_RECORD;
   private static final String GZIP = "\u001F\u008B";
@@ -123,8 +128,8 @@ public final class Unpacking {
       OTHER_FORMATS.forEach(
           (format, start) -> {
             if (start.matcher(head).lookingAt()) {
-              throw new SqlException(
-                  SqlState.FEATURE_NOT_SUPPORTED, "the input is not text but " + format);
+              throw new MalformedFile(
+                  SqlState.FEATURE_NOT_SUPPORTED, "the input is not text but " + format, null);
             }
           });
       if (depth > MAX_DEPTH) {
@@ -149,6 +154,14 @@ public final class Unpacking {
   }
 
   private static @Nullable InputStream expand(InputStream input, String head) throws IOException {
+    try {
+      return decoder(input, head);
+    } catch (IOException e) {
+      throw damage(requireNonNullElse(e.getMessage(), DAMAGED), e);
+    }
+  }
+
+  private static @Nullable InputStream decoder(InputStream input, String head) throws IOException {
     if (head.startsWith(GZIP)) {
       return new GzipCompressorInputStream(input, true);
     }
@@ -166,15 +179,31 @@ public final class Unpacking {
     return new FilterInputStream(expanded) {
       @Override
       public int read(byte[] buffer, int offset, int length) throws IOException {
+        return reporting(() -> in.read(buffer, offset, length));
+      }
+
+      @Override
+      public int available() throws IOException {
+        return reporting(in::available);
+      }
+
+      private static int reporting(IOIntSupplier step) throws IOException {
         try {
-          return in.read(buffer, offset, length);
+          return step.getAsInt();
         } catch (SqlException e) {
           throw e;
         } catch (IOException | RuntimeException e) {
-          throw new IOException("the compressed data is damaged or cut off", e);
+          throw damage(DAMAGED, e);
         }
       }
     };
+  }
+
+  /** The store's own failures are unchecked, so a decoder's are the data's, but for its limit. */
+  static IOException damage(String message, Exception failure) {
+    return failure instanceof MemoryLimitException limit
+        ? limit
+        : new MalformedFile.Damage(message, failure);
   }
 
   private static Pattern start(String bytes) {

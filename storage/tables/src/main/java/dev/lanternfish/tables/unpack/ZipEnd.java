@@ -2,6 +2,7 @@ package dev.lanternfish.tables.unpack;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
+import dev.lanternfish.tables.text.MalformedFile;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -44,7 +45,8 @@ final class ZipEnd extends InputStream {
         tail.delete(0, tail.length() - KEPT);
       }
     } else if (isJoined()) {
-      throw new IOException("the archive is damaged, or several were joined; read each on its own");
+      throw new MalformedFile.Damage(
+          "the archive is damaged, or several were joined; read each on its own", null);
     }
     return count;
   }

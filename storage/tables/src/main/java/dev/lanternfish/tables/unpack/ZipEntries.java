@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import com.google.common.collect.AbstractIterator;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.tables.text.MalformedFile;
 import dev.lanternfish.tables.text.TextOptions;
 import java.io.IOException;
 import java.io.InputStream;
@@ -50,7 +51,7 @@ final class ZipEntries extends AbstractIterator<Unpacking.Part> {
       }
       requireWhole();
     } catch (IOException e) {
-      throw TextOptions.unreadable(e);
+      throw TextOptions.unreadable(Unpacking.damage(String.valueOf(e.getMessage()), e));
     }
     if (hasHidden && !hasData) {
       throw new SqlException(
@@ -62,7 +63,7 @@ final class ZipEntries extends AbstractIterator<Unpacking.Part> {
   private void requireWhole() throws IOException {
     input.transferTo(OutputStream.nullOutputStream());
     if (!input.counts(entries)) {
-      throw new IOException("the archive is damaged or cut off");
+      throw new MalformedFile.Damage("the archive is damaged or cut off", null);
     }
   }
 }

@@ -2,9 +2,11 @@ package dev.lanternfish.tables.workbook;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.tables.text.Loss;
+import dev.lanternfish.tables.text.MalformedFile;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.workbook.Rows.Cell;
 import dev.lanternfish.tables.workbook.Rows.Row;
@@ -15,6 +17,7 @@ import java.io.InputStream;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.zip.ZipException;
 import javax.xml.stream.XMLStreamException;
 
 /**
@@ -171,12 +174,19 @@ public final class SheetAsCsv extends InputStream {
   }
 
   private static SqlException failure(Exception e) {
-    return e instanceof SqlException own
-        ? own
-        : new SqlException(
-            SqlState.BAD_COPY_FILE_FORMAT,
-            "the input is an Office file, but not a readable Excel workbook",
-            e);
+    if (e instanceof SqlException own) {
+      return own;
+    }
+    // Any other failure of input or output may be that of the node's temporary files.
+    Throwable root = Throwables.getRootCause(e);
+    boolean isDamage =
+        !(root instanceof IOException)
+            || root instanceof ZipException
+            || root instanceof MalformedFile.Damage;
+    String message = "the input is an Office file, but not a readable Excel workbook";
+    return isDamage
+        ? new MalformedFile(SqlState.BAD_COPY_FILE_FORMAT, message, e)
+        : new SqlException(SqlState.BAD_COPY_FILE_FORMAT, message, e);
   }
 
   @Override

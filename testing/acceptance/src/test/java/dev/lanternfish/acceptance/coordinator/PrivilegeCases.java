@@ -181,6 +181,7 @@ final class PrivilegeCases {
           of("GRANT USAGE ON LOCATION uploads TO PUBLIC", ADMINISTERS),
           of("CREATE NOTIFIER n WITH (url_env = 'NO_SUCH_VARIABLE')", ADMINISTERS),
           of("ALTER NOTIFIER oncall SET (url_env = 'NOR_THIS_ONE')", ADMINISTERS),
+          of("FORGET FILES 'DIR/*' FOR TABLE s.t", ADMINISTERS),
           of("DROP NOTIFIER oncall", ADMINISTERS),
           of("GRANT USAGE ON NOTIFIER oncall TO PUBLIC", ADMINISTERS),
           of("CREATE MODEL m WITH (gateway = 'main')", ADMINISTERS),
