@@ -46,12 +46,20 @@ final class Flight implements Pursuit {
 
   final FlightTable table;
   final Loop loop;
-  final Replaced replaced = new Replaced();
+  
 
   private final CallKey key;
   private final Room.Share host;
-  private final List<Interest> interests = new ArrayList<>(1);
-  private final List<Call.Carrier> carriers = new ArrayList<>(0);
+  
+
+  // Nearly every flight has one interest and one request, and replaces nothing. Each garbage
+  // collection copies all that a waiting call has, so the usual flight has no list of any of them.
+  private @Nullable Interest first;
+  private Call.@Nullable Carrier carrier;
+  private List<Call.Carrier> earlierCarriers = List.of();
+  private @Nullable Replaced replaced;
+
+
 
   private long heldBytes = BYTES;
   private Texts.@Nullable Text text;
@@ -80,7 +88,7 @@ final class Flight implements Pursuit {
 
   /** The site that should look after an open request whose own site has ended. */
   static @Nullable SiteQueue heirOf(Call call) {
-    for (Interest other : ((Interest) call).flight().interests) {
+    for (Interest other : ((Interest) call).flight.interests()) {
       if (other.isWanted()) {
         return other.site.queue();
       }
@@ -93,7 +101,7 @@ final class Flight implements Pursuit {
     if (isLeaving()) {
       return true;
     }
-    interests.forEach(interest -> interest.overtaken = true);
+    interests().forEach(Interest::overtake);
     return false;
   }
 
@@ -139,11 +147,12 @@ final class Flight implements Pursuit {
     }
   }
 
-  void willReplace(CacheNamespace namespace, Stored stored) {
-    replaced.note(namespace, stored);
+  Replaced replaced() { if (replaced == null) { replaced = new Replaced(); } return replaced; }
+
+ void willReplace(CacheNamespace namespace, Stored stored) { replaced().note(namespace, stored);
     if (!over) {
-      host.hold(BYTES + replaced.bytes() - heldBytes);
-      heldBytes = BYTES + replaced.bytes();
+      host.hold(BYTES + replaced().bytes() - heldBytes);
+      heldBytes = BYTES + replaced().bytes();
     }
   }
 
@@ -162,14 +171,12 @@ final class Flight implements Pursuit {
 
   Interest add(OwnedSite site, Prompt prompt, Check check) {
     checkState(!over, "an ask joined a flight that is over");
-    interests.add(new Interest(site, prompt, check));
-    return interests.getLast();
+    var added = new Interest(this, site, prompt, check); if (first == null) { first = added; } else { interests().getLast().sibling = added; } return added;
   }
 
   /** Rows of one site can name different caps, which the key leaves out. */
   @Nullable Interest interestOf(OwnedSite site, Prompt prompt) {
-    for (Interest interest : interests) {
-      if (interest.site == site && interest.prompt().question().equals(prompt.question())) {
+    for (Interest interest = first; interest != null; interest = interest.sibling) { if (interest.site == site && interest.prompt().question().equals(prompt.question())) {
         return interest;
       }
     }
@@ -178,12 +185,11 @@ final class Flight implements Pursuit {
 
   @Override
   public boolean isUnderWay() {
-    for (Interest interest : interests) {
-      if (interest.state() == Call.State.FAILED) {
+    for (Interest interest = first; interest != null; interest = interest.sibling) { if (interest.state() == Call.State.FAILED) {
         return true;
       }
     }
-    return !carriers.isEmpty();
+    return carrier != null;
   }
 
   /** With no request open, it lets the next site try, or ends if none wants to. */
@@ -191,15 +197,14 @@ final class Flight implements Pursuit {
     if (over || isUnderWay()) {
       return;
     }
-    for (int i = interests.size() - 1; i >= 0; i--) {
-      Interest interest = interests.get(i);
+    for (Interest interest : interests().reversed()) {
       if (interest.isWanted()) {
         interest.site.queue().retry(interest);
       } else {
         interest.drop();
       }
     }
-    if (interests.isEmpty()) {
+    if (first == null) {
       finish();
     }
   }
@@ -216,274 +221,156 @@ final class Flight implements Pursuit {
     }
   }
 
-  /** One site's part in the flight. */
-  final class Interest extends Call {
-    private final OwnedSite site;
-    private final Check check;
-    private final Chain<Waiter> waiters = new Chain<>();
-    private boolean overtaken;
 
-    private Interest(OwnedSite site, Prompt prompt, Check check) {
-      super(prompt);
-      this.check = check;
-      this.site = site;
+  /** Whether moving an ask to another owner would pay for it twice. */
+  boolean isCommitted() {
+    return isUnderWay() && interests().stream().noneMatch(Interest::isHeldForSecondGateway);
+  }
+
+  /** An interest has gone to another owner, whose request takes the place of this one's. */
+  void handedOver() {
+    while (first == null && carrier != null) {
+      releaseLatestCarrier();
     }
+    moveOn();
+  }
 
-    /** The identity's hash would cost each call a call into the JVM. */
-    @Override
-    public int hashCode() {
-      return key.hashCode();
-    }
+  boolean hasReply() {
+    return repliesInCheck > 0;
+  }
 
-    @Override
-    public boolean equals(Object other) {
-      return this == other;
-    }
+  long lastSentAt() {
+    return lastSentAt;
+  }
 
-    private Flight flight() {
-      return Flight.this;
-    }
+  void lookingAgain() {
+    lookedUpAt = loop.nanos();
+    submitted = interests().stream().anyMatch(interest -> interest.state() != Call.State.NEW);
+  }
 
-    void add(Waiter waiter) {
-      waiters.add(waiter);
-      if (state() != State.NEW && state() != State.QUEUED) {
-        waiter.departed();
-      }
-    }
-
-    void tellDeparted() {
-      waiters.forEach(Waiter::departed);
-    }
-
-    /** Its asks must come again, with their text. */
-    void giveBack() {
-      drop();
-      waiters.forEach(Waiter::giveBack);
-      moveOn();
-    }
-
-    boolean isSearching() {
-      return state() == State.NEW && check.isSearching();
-    }
-
-    /** That of the latest ask. */
-    @Nullable OutcomeTable table() {
-      return waiters.isEmpty() ? null : waiters.getLast().table();
-    }
-
-    /** A request that is sent is paid for, so its outcome is awaited while its statement lives. */
-    void leave(Waiter waiter) {
-      waiters.unlink(waiter);
-      if (waiters.isEmpty() && state() != State.SENT && state() != State.FAILED) {
-        abandoned();
-      }
-    }
-
-    /** Whether moving the ask to another owner would pay for it twice. */
-    boolean isCommitted() {
-      return isUnderWay() && interests.stream().noneMatch(Interest::awaitsSecondGateway);
-    }
-
-    /**
-     * Its shard has another owner now. If it is due for a hedge, all its asks go back, so that they
-     * get one outcome, and the new owner's request takes the place of this one.
-     */
-    void handOverIfSlow() {
-      if (site.queue().tryHedgeElsewhere(this)) {
-        drop();
-        List.copyOf(waiters).forEach(Waiter::giveBack);
-        while (interests.isEmpty() && !carriers.isEmpty()) {
-          carriers.removeLast().release();
-        }
-        moveOn();
-      }
-    }
-
-    void hurry() {
-      site.queue().hurry(this);
-    }
-
-    @Override
-    protected CallKey key() {
-      return key;
-    }
-
-    @Override
-    protected int keptBytes() {
-      return requireNonNull(text).length();
-    }
-
-    @Override
-    protected byte[] text() {
-      return requireNonNull(text).read();
-    }
-
-    @Override
-    protected boolean isWanted() {
-      return !waiters.isEmpty();
-    }
-
-    @Override
-    protected boolean isUnderWay() {
-      return Flight.this.isUnderWay();
-    }
-
-    @Override
-    protected boolean hasReply() {
-      return repliesInCheck > 0;
-    }
-
-    @Override
-    protected boolean isOvertaken() {
-      return overtaken;
-    }
-
-    @Override
-    protected void lookUpAgain() {
-      overtaken = false;
-      lookedUpAt = loop.nanos();
-      submitted = interests.stream().anyMatch(interest -> interest.state() != State.NEW);
-      check.repeat();
-    }
-
-    @Override
-    protected long lastSentAt() {
-      return lastSentAt;
-    }
-
-    @Override
-    protected void departed(Carrier request, long now) {
-      checkState(!over, "an input that has its answer was sent");
-      carriers.add(request);
-      lastSentAt = now;
-      for (Interest interest : interests) {
-        interest.site.queue().follow(interest);
-        for (Waiter waiter : interest.waiters) {
-          waiter.departed();
-        }
-      }
-    }
-
-    @Override
-    protected void cameBack(Carrier request) {
-      carriers.remove(request);
-      moveOn();
-    }
-
-    @Override
-    protected void answered(Result.Value answer, String servedBy, int packCheck) {
-      if (prompt().model().kind() == Model.Kind.EMBEDDING) {
-        acceptIfComparable(answer, VectorSpace.of(servedBy, answer));
-      } else {
-        accept(answer, packCheck);
-      }
-    }
-
-    /** While the store is asked, the flight stays under way as if its request were open. */
-    private void acceptIfComparable(Result.Value vector, VectorSpace offered) {
-      Carrier waiting = () -> {};
-      carriers.add(waiting);
-      repliesInCheck++;
-      interests.forEach(each -> each.site.queue().replied(each));
-      site.answers()
-          .vectorSpace(offered)
-          .whenComplete(
-              (space, error) -> {
-                if (error != null) {
-                  site.fail().accept(SqlException.from(error));
-                } else if (space.admits(offered)) {
-                  accept(vector, 0);
-                } else {
-                  site.fail().accept(space.mismatch(prompt().model(), offered));
-                }
-                repliesInCheck--;
-                cameBack(waiting);
-              });
-    }
-
-    /** A site that is still searching gets the value once its search has missed. */
-    private void accept(Result.Value answer, int packCheck) {
-      if (over) {
-        return;
-      }
-      if (table.stores) {
-        site.answers()
-            .store(
-                key,
-                prompt().question(),
-                site.precedent(),
-                answer,
-                packCheck,
-                lastSentAt,
-                replaced);
-      }
-      value = answer;
-      finish();
-      for (int i = interests.size() - 1; i >= 0; i--) {
-        Interest interest = interests.get(i);
-        if (interest == this) {
-          deliver(answer, Frame.Source.PAID);
-        } else if (interest.state() != State.NEW) {
-          interest.deliver(answer, Frame.Source.SHARED);
-        }
-      }
-      while (!carriers.isEmpty()) {
-        carriers.removeLast().release();
-      }
-    }
-
-    @Override
-    protected void packsFailed(int check) {
-      site.answers().packsFailed(check);
-    }
-
-    @Override
-    protected void findFailureMark(Consumer<FailureMark> found) {
-      site.answers().findFailureMark(key, prompt().question(), this::text, found);
-    }
-
-    @Override
-    protected void failedOnce(String gateway, Result.Failure failure) {
-      site.answers().note(key, prompt().question(), new RunNote.Unjudged(gateway, failure, false));
-    }
-
-    @Override
-    protected void failed(Result.Failure failure) {
-      site.answers().note(key, prompt().question(), new RunNote.Settled(failure));
-      for (Interest interest : List.copyOf(interests)) {
-        if (interest.site.share() == site.share()
-            && interest.prompt().question().equals(prompt().question())) {
-          interest.deliver(failure, interest == this ? Frame.Source.PAID : Frame.Source.SHARED);
-        }
-      }
-      moveOn();
-    }
-
-    @Override
-    protected void abandoned() {
-      checkState(waiters.isEmpty(), "a call was dropped while rows wait for it");
-      drop();
-      moveOn();
-    }
-
-    /** One row caused the request, and the others share it. */
-    void deliver(Result result, Frame.Source source) {
-      drop();
-      if (source == Frame.Source.PAID && result instanceof Result.Value) {
-        site.tally().boughtAnswer();
-      }
-      while (!waiters.isEmpty()) {
-        Waiter waiter = waiters.removeFirst();
-        site.tally().answered(source);
-        waiter.answer(result, source);
-        source = source == Frame.Source.PAID ? Frame.Source.SHARED : source;
-      }
-    }
-
-    private void drop() {
-      if (interests.remove(this)) {
-        site.queue().remove(this);
-      }
+  void departed(Call.Carrier request, long now) {
+    checkState(!over, "an input that has its answer was sent");
+    add(request);
+    lastSentAt = now;
+    for (Interest interest = first; interest != null; interest = interest.sibling) {
+      interest.site.queue().follow(interest);
+      interest.tellDeparted();
     }
   }
+
+  private void add(Call.Carrier request) {
+    if (carrier != null) {
+      earlierCarriers = earlierCarriers.isEmpty() ? new ArrayList<>() : earlierCarriers;
+      earlierCarriers.add(carrier);
+    }
+    carrier = request;
+  }
+
+  void cameBack(Call.Carrier request) {
+    if (request.equals(carrier)) {
+      forgetLatestCarrier();
+    } else if (!earlierCarriers.isEmpty()) {
+      earlierCarriers.remove(request);
+    }
+    moveOn();
+  }
+
+  private void forgetLatestCarrier() {
+    carrier = earlierCarriers.isEmpty() ? null : earlierCarriers.removeLast();
+  }
+
+  private void releaseLatestCarrier() {
+    Call.Carrier latest = requireNonNull(carrier);
+    forgetLatestCarrier();
+    latest.release();
+  }
+
+  /** While the store is asked, the flight stays under way as if its request were open. */
+  void acceptIfComparable(Interest payer, Result.Value vector, VectorSpace offered) {
+    Call.Carrier waiting = () -> {};
+    add(waiting);
+    repliesInCheck++;
+    interests().forEach(each -> each.site.queue().replied(each));
+    OwnedSite site = payer.site;
+    site.answers()
+        .vectorSpace(offered)
+        .whenComplete(
+            (space, error) -> {
+              if (error != null) {
+                site.fail().accept(SqlException.from(error));
+              } else if (space.admits(offered)) {
+                accept(payer, vector, 0);
+              } else {
+                site.fail().accept(space.mismatch(payer.prompt().model(), offered));
+              }
+              repliesInCheck--;
+              cameBack(waiting);
+            });
+  }
+
+  /** A site that is still searching gets the value once its search has missed. */
+  void accept(Interest payer, Result.Value answer, int packCheck) {
+    if (over) {
+      return;
+    }
+    if (table.stores) {
+      OwnedSite site = payer.site;
+      site.answers().store(key, payer.prompt().question(), site.precedent(), answer, packCheck, lastSentAt, replaced());
+    }
+    value = answer;
+    finish();
+    List<Interest> all = interests();
+    for (int i = all.size() - 1; i >= 0; i--) {
+      Interest interest = all.get(i);
+      if (interest == payer) {
+        interest.deliver(answer, Frame.Source.PAID);
+      } else if (interest.state() != Call.State.NEW) {
+        interest.deliver(answer, Frame.Source.SHARED);
+      }
+    }
+    while (carrier != null) {
+      releaseLatestCarrier();
+    }
+  }
+
+  /** Only the payer's statement gets the failure, where it asks the same question. */
+  void fail(Interest payer, Result.Failure failure) {
+    for (Interest interest : interests()) {
+      if (interest.site.share() == payer.site.share()
+          && interest.prompt().question().equals(payer.prompt().question())) {
+        interest.deliver(failure, interest == payer ? Frame.Source.PAID : Frame.Source.SHARED);
+      }
+    }
+    moveOn();
+  }
+
+  /** Says whether it was still part of the flight. */
+  boolean remove(Interest interest) {
+    Interest before = null;
+    for (Interest each = first; each != interest; each = each.sibling) {
+      if (each == null) {
+        return false;
+      }
+      before = each;
+    }
+    if (before == null) {
+      first = interest.sibling;
+    } else {
+      before.sibling = interest.sibling;
+    }
+    return true;
+  }
+
+  /** A copy, the earliest first. */
+  private List<Interest> interests() {
+    if (first == null || first.sibling == null) {
+      return first == null ? List.of() : List.of(first);
+    }
+    List<Interest> all = new ArrayList<>();
+    for (Interest interest = first; interest != null; interest = interest.sibling) {
+      all.add(interest);
+    }
+    return all;
+  }
+
 }

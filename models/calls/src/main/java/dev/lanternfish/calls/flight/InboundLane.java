@@ -221,7 +221,7 @@ final class InboundLane implements AskPage.Lane {
       return;
     }
     outcomes(own);
-    Ask ask = new Ask(askId, own.share(), OutcomeKey.of(key, prompt.question().size()));
+    Ask ask = new Ask(askId, own.share(), flight.key(), prompt.question().size());
     asks.put(askId, ask);
     ask.interest = PurchaseCheck.join(flight, own, prompt, ask, offer);
     checkHoldsLater();
@@ -402,9 +402,9 @@ final class InboundLane implements AskPage.Lane {
   private final class Ask extends Waiter {
     private final int id;
     private final Room.Share share;
-    private Flight.@Nullable Interest interest;
+    private @Nullable Interest interest;
     private final QuestionMemory ownQuestion = questionMemory;
-    private final OutcomeKey key;
+    private final CallKey key; private final Question.Size cap;
     private boolean hasDeparted;
     private int checksSearching;
 
@@ -413,7 +413,7 @@ final class InboundLane implements AskPage.Lane {
 
     private int heldBytes;
 
-    Ask(int id, Room.Share share, OutcomeKey key) {
+    Ask(int id, Room.Share share, CallKey key, Question.Size cap) { this.cap = cap;
       this.key = key;
       this.id = id;
       this.share = share;
@@ -422,7 +422,7 @@ final class InboundLane implements AskPage.Lane {
       rounds().count(1, 1);
     }
 
-    Flight.Interest interest() {
+    Interest interest() {
       return requireNonNull(interest);
     }
 
@@ -452,11 +452,11 @@ final class InboundLane implements AskPage.Lane {
     /** Every outcome is entered before a row gets it. */
     @Override
     void answer(Result result, Frame.Source source) {
-      if (outcomes == null || outcomes.tryEnter(key, result)) {
+      OutcomeKey entry = OutcomeKey.of(key, cap); if (outcomes == null || outcomes.tryEnter(entry, result)) {
         reply(result, source);
         return;
       }
-      CompletableFuture<Result> entered = outcomes.enter(key, result);
+      CompletableFuture<Result> entered = outcomes.enter(entry, result);
       if (entered.state() == Future.State.SUCCESS) {
         reply(entered.resultNow(), source);
         return;

@@ -26,7 +26,7 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
 
   private final Flight flight;
   private final OwnedSite site;
-  private final Flight.Interest call;
+  private final Interest call;
 
   /** Null unless the first ask is a {@link Frame.Offer} of this. */
   private final @Nullable Result offer;
@@ -44,9 +44,9 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
   }
 
   /** Adds an ask to a flight. The site's first starts a check. */
-  static Flight.Interest join(
+  static Interest join(
       Flight flight, OwnedSite site, Prompt prompt, Waiter waiter, @Nullable Result offer) {
-    if (flight.interestOf(site, prompt) instanceof Flight.Interest earlier) {
+    if (flight.interestOf(site, prompt) instanceof Interest earlier) {
       earlier.add(waiter);
       return earlier;
     }
@@ -138,7 +138,7 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
       call.deliver(value, Frame.Source.SHARED);
     } else if (offer instanceof Result.Value value) {
       site.answers()
-          .copy(flight.key(), call.prompt().question(), site.precedent(), value, flight.replaced);
+          .copy(flight.key(), call.prompt().question(), site.precedent(), value, flight.replaced());
       end(value, Frame.Source.CACHED);
     } else if (offer != null) {
       end(offer, Frame.Source.PAID);
@@ -240,6 +240,6 @@ final class PurchaseCheck implements Search.Reader, Flight.Check {
 
   @Override
   public Replaced replaced() {
-    return flight.replaced;
+    return flight.replaced();
   }
 }

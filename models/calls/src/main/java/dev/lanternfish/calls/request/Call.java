@@ -88,7 +88,7 @@ public abstract class Call extends Chain.Element<Call> {
   /** Null unless it has attachments. */
   Input.@Nullable Size attached;
 
-  final OutputCap cap = new OutputCap();
+  OutputCap cap = OutputCap.FIRST;
   RemoteModel.@Nullable Split split;
   int ownRequests;
   int lostConnections;

@@ -82,7 +82,7 @@ final class FailureAttribution {
     List<Call> idle = idle(group);
     int failures = 0;
     for (Call call : idle) {
-      call.cap.failed();
+      call.cap = call.cap.failed();
       call.suspect = evidenceOf(call).failed(call.suspect, cause, group.size() == 1, now);
       failures = Math.max(failures, call.suspect.failures);
     }

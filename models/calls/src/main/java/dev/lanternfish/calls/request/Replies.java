@@ -236,8 +236,7 @@ final class Replies {
 
   /** Says whether the request goes again under a lower cap, since ours may be what was refused. */
   private static boolean lowersCap(CallGroup group) {
-    return group.calls.size() == 1
-        && group.calls.getFirst().cap.tryLower(group.leastCap(), group.fullCap);
+    if (group.calls.size() != 1) { return false; } Call call = group.calls.getFirst(); call.cap = call.cap.refused(group.leastCap(), group.fullCap); return call.cap.halvings() > 0;
   }
 
   private void replied(CallGroup group, Outcome outcome, long now) {
@@ -251,7 +250,7 @@ final class Replies {
           outcome instanceof Outcome.Answered answered
               && answered.results().getFirst() instanceof Result.Value);
     } else if (isCutShort(group, outcome)) {
-      group.calls.forEach(call -> call.cap.cutOffAt(group.load().cap()));
+      group.calls.forEach(call -> call.cap = call.cap.cutOffAt(group.load().cap()));
     } else if (!(outcome instanceof Outcome.Answered answered)) {
       group.calls.forEach(call -> call.groupLimit = 1);
       if (group.check != null) {
