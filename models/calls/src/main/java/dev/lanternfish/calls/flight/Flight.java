@@ -6,23 +6,19 @@ import static java.util.Objects.requireNonNull;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Pursuit;
 import dev.lanternfish.calls.answers.Stored;
-import dev.lanternfish.calls.outcomes.OutcomeTable;
 import dev.lanternfish.calls.request.Call;
 import dev.lanternfish.calls.request.SiteQueue;
 import dev.lanternfish.calls.wire.CallKey;
-import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import io.airlift.slice.Slice;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,11 +42,9 @@ final class Flight implements Pursuit {
 
   final FlightTable table;
   final Loop loop;
-  
 
   private final CallKey key;
   private final Room.Share host;
-  
 
   // Nearly every flight has one interest and one request, and replaces nothing. Each garbage
   // collection copies all that a waiting call has, so the usual flight has no list of any of them.
@@ -58,8 +52,6 @@ final class Flight implements Pursuit {
   private Call.@Nullable Carrier carrier;
   private List<Call.Carrier> earlierCarriers = List.of();
   private @Nullable Replaced replaced;
-
-
 
   private long heldBytes = BYTES;
   private Texts.@Nullable Text text;
@@ -147,9 +139,15 @@ final class Flight implements Pursuit {
     }
   }
 
-  Replaced replaced() { if (replaced == null) { replaced = new Replaced(); } return replaced; }
+  Replaced replaced() {
+    if (replaced == null) {
+      replaced = new Replaced();
+    }
+    return replaced;
+  }
 
- void willReplace(CacheNamespace namespace, Stored stored) { replaced().note(namespace, stored);
+  void willReplace(CacheNamespace namespace, Stored stored) {
+    replaced().note(namespace, stored);
     if (!over) {
       host.hold(BYTES + replaced().bytes() - heldBytes);
       heldBytes = BYTES + replaced().bytes();
@@ -171,12 +169,19 @@ final class Flight implements Pursuit {
 
   Interest add(OwnedSite site, Prompt prompt, Check check) {
     checkState(!over, "an ask joined a flight that is over");
-    var added = new Interest(this, site, prompt, check); if (first == null) { first = added; } else { interests().getLast().sibling = added; } return added;
+    var added = new Interest(this, site, prompt, check);
+    if (first == null) {
+      first = added;
+    } else {
+      interests().getLast().sibling = added;
+    }
+    return added;
   }
 
   /** Rows of one site can name different caps, which the key leaves out. */
   @Nullable Interest interestOf(OwnedSite site, Prompt prompt) {
-    for (Interest interest = first; interest != null; interest = interest.sibling) { if (interest.site == site && interest.prompt().question().equals(prompt.question())) {
+    for (Interest interest = first; interest != null; interest = interest.sibling) {
+      if (interest.site == site && interest.prompt().question().equals(prompt.question())) {
         return interest;
       }
     }
@@ -185,7 +190,8 @@ final class Flight implements Pursuit {
 
   @Override
   public boolean isUnderWay() {
-    for (Interest interest = first; interest != null; interest = interest.sibling) { if (interest.state() == Call.State.FAILED) {
+    for (Interest interest = first; interest != null; interest = interest.sibling) {
+      if (interest.state() == Call.State.FAILED) {
         return true;
       }
     }
@@ -220,7 +226,6 @@ final class Flight implements Pursuit {
       host.release(text);
     }
   }
-
 
   /** Whether moving an ask to another owner would pay for it twice. */
   boolean isCommitted() {
@@ -315,7 +320,15 @@ final class Flight implements Pursuit {
     }
     if (table.stores) {
       OwnedSite site = payer.site;
-      site.answers().store(key, payer.prompt().question(), site.precedent(), answer, packCheck, lastSentAt, replaced());
+      site.answers()
+          .store(
+              key,
+              payer.prompt().question(),
+              site.precedent(),
+              answer,
+              packCheck,
+              lastSentAt,
+              replaced());
     }
     value = answer;
     finish();
@@ -372,5 +385,4 @@ final class Flight implements Pursuit {
     }
     return all;
   }
-
 }

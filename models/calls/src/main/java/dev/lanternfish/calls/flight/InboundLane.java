@@ -404,7 +404,8 @@ final class InboundLane implements AskPage.Lane {
     private final Room.Share share;
     private @Nullable Interest interest;
     private final QuestionMemory ownQuestion = questionMemory;
-    private final CallKey key; private final Question.Size cap;
+    private final CallKey key;
+    private final Question.Size cap;
     private boolean hasDeparted;
     private int checksSearching;
 
@@ -413,7 +414,8 @@ final class InboundLane implements AskPage.Lane {
 
     private int heldBytes;
 
-    Ask(int id, Room.Share share, CallKey key, Question.Size cap) { this.cap = cap;
+    Ask(int id, Room.Share share, CallKey key, Question.Size cap) {
+      this.cap = cap;
       this.key = key;
       this.id = id;
       this.share = share;
@@ -452,7 +454,8 @@ final class InboundLane implements AskPage.Lane {
     /** Every outcome is entered before a row gets it. */
     @Override
     void answer(Result result, Frame.Source source) {
-      OutcomeKey entry = OutcomeKey.of(key, cap); if (outcomes == null || outcomes.tryEnter(entry, result)) {
+      OutcomeKey entry = OutcomeKey.of(key, cap);
+      if (outcomes == null || outcomes.tryEnter(entry, result)) {
         reply(result, source);
         return;
       }

@@ -236,7 +236,12 @@ final class Replies {
 
   /** Says whether the request goes again under a lower cap, since ours may be what was refused. */
   private static boolean lowersCap(CallGroup group) {
-    if (group.calls.size() != 1) { return false; } Call call = group.calls.getFirst(); call.cap = call.cap.refused(group.leastCap(), group.fullCap); return call.cap.halvings() > 0;
+    if (group.calls.size() != 1) {
+      return false;
+    }
+    Call call = group.calls.getFirst();
+    call.cap = call.cap.refused(group.leastCap(), group.fullCap);
+    return call.cap.halvings() > 0;
   }
 
   private void replied(CallGroup group, Outcome outcome, long now) {

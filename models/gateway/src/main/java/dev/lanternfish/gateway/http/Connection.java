@@ -22,6 +22,9 @@ interface Connection {
 
     Duration deliveryTimeout();
 
+    /** Whether the gateway has a {@code max_in_flight}. */
+    boolean limitsSlots();
+
     Habits habits();
 
     ReplyRoom room();
