@@ -1,8 +1,9 @@
 // Signs in, and keeps the overview fresh.
 
 import { call, forgetUser } from "./api.js";
-import { element, find, megabytes, number, proxyColumn, records, show, sleep, table, usageColumns } from "./elements.js";
+import { element, find, megabytes, number, proxyColumn, records, show, sleep, table, time, usageColumns } from "./elements.js";
 import { gatewaySections } from "./gateways.js";
+import { pipelineGraphs } from "./pipelines.js";
 import { showStatus, startQueryBox } from "./query.js";
 import { groupTable, historyTables, scheduleTable, workTable } from "./work.js";
 
@@ -13,7 +14,6 @@ const MORE = 50;
 const listed = { jobs: 10, statements: 10 };
 let lastAnswer = null;
 
-const time = (millis) => new Date(millis).toLocaleTimeString("en-GB");
 const report = (error) => show("#problem", error.message);
 
 async function act(action) {
@@ -33,10 +33,12 @@ function redraw(selector, ...nodes) {
   if (!part.classList.toggle("held", !selection.isCollapsed && selection.containsNode(part, true))) part.replaceChildren(...nodes);
 }
 
-const absence = ({ name, state, sinceEpochMillis, backEpochMillis }) =>
-  backEpochMillis
-    ? element("p", { className: "quiet" }, `${name}: went missing at ${time(sinceEpochMillis)}, back at ${time(backEpochMillis)}`)
-    : element("p", { className: state }, `${name}: ${state} at ${time(sinceEpochMillis)}`);
+function absence({ name, state, sinceEpochMillis, sinceIsKnown, backEpochMillis }) {
+  const since = sinceIsKnown ? `at ${time(sinceEpochMillis)}` : `for an unknown time before ${time(sinceEpochMillis)}`;
+  return backEpochMillis
+    ? element("p", { className: "quiet" }, `${name}: ${sinceIsKnown ? "went" : "was"} missing ${since}, back at ${time(backEpochMillis)}`)
+    : element("p", { className: state }, `${name}: ${state} ${since}`);
+}
 
 function draw(view) {
   const focused = document.activeElement.dataset.key;
@@ -44,6 +46,8 @@ function draw(view) {
   showStatus(view.status);
   redraw("#gateways", ...gatewaySections(view.gateways));
   for (const kind of Object.keys(listed)) redraw(`#${kind}`, ...workTable(kind, view[kind], act, () => (listed[kind] += MORE)));
+  redraw("#pipelines", ...pipelineGraphs(view.schedules, view.dependencies, act));
+  find("#pipelines").parentNode.hidden = view.dependencies.rows.length === 0;
   redraw("#schedules", scheduleTable(view.schedules, act));
   find("#schedules").parentNode.hidden = view.schedules.rows.length === 0;
   redraw("#groups", groupTable(view.groups));

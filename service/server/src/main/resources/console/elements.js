@@ -6,6 +6,14 @@ export function element(tag, properties, ...children) {
   return node;
 }
 
+export function shape(tag, attributes, ...children) {
+  const node = document.createElementNS("http://www.w3.org/2000/svg", tag);
+  Object.entries(attributes).forEach(([name, value]) => node.setAttribute(name, value));
+  node.append(...children);
+  return node;
+}
+
+export const time = (millis) => new Date(millis).toLocaleTimeString("en-GB");
 export const find = (selector) => document.querySelector(selector);
 export const show = (selector, ...nodes) => find(selector)?.replaceChildren(...nodes);
 export const sleep = (millis) => new Promise((resolve) => setTimeout(resolve, millis));

@@ -1,20 +1,12 @@
 // Charts of each gateway's traffic.
 
-import { count, element, note } from "./elements.js";
-
-function shape(tag, attributes, ...children) {
-  const node = document.createElementNS("http://www.w3.org/2000/svg", tag);
-  Object.entries(attributes).forEach(([name, value]) => node.setAttribute(name, value));
-  node.append(...children);
-  return node;
-}
+import { count, element, note, shape, time } from "./elements.js";
 
 function chart(title, headline, samples, value, limit) {
   const [start, end] = [samples[0].epochMillis, samples.at(-1).epochMillis];
   const top = Math.max(1, ...samples.map(value), ...samples.map(limit ?? value));
   const points = (of, shown = samples) =>
     shown.map((sample) => `${(100 * (sample.epochMillis - start)) / (end - start)},${100 - (100 * of(sample)) / top}`).join(" ");
-  const time = (millis) => new Date(millis).toLocaleTimeString("en-GB");
   const plot = shape(
     "svg",
     { y: 16, height: 98, viewBox: "0 0 100 100", preserveAspectRatio: "none", overflow: "visible" },
@@ -60,9 +52,14 @@ function charts(samples) {
   );
 }
 
+const trouble = (sample) =>
+  sample?.failingSinceEpochMillis
+    ? element("span", { className: "failed" }, ` has failed since ${time(sample.failingSinceEpochMillis)}, with no answer`)
+    : "";
+
 export function gatewaySections(byName) {
   const sections = Object.entries(byName).map(([name, samples]) =>
-    element("section", {}, element("h2", {}, `Gateway ${name}`), samples.length < 2 ? note("Measuring.") : charts(samples)),
+    element("section", {}, element("h2", {}, `Gateway ${name}`, trouble(samples.at(-1))), samples.length < 2 ? note("Measuring.") : charts(samples)),
   );
   return sections.length > 0 ? sections : [element("section", {}, note("No gateway is defined. See CREATE GATEWAY."))];
 }

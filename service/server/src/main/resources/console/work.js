@@ -4,10 +4,15 @@ import { call } from "./api.js";
 import { count, duration, element, find, label, money, note, number, proxyColumn, records, show, table, usageColumns } from "./elements.js";
 
 const isLive = (row) => row.ended === null;
-const moment = (seconds) => (seconds ? new Date(1000 * seconds).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" }) : "");
+export const moment = (seconds) => (seconds ? new Date(1000 * seconds).toLocaleString("en-GB", { day: "numeric", month: "short", hour: "2-digit", minute: "2-digit" }) : "");
 const state = (row) =>
   row.waiting_for ? element("div", { className: "waiting" }, `waiting: ${row.waiting_for}`) : element("span", { className: row.state }, row.state.replace("_", " "));
-const lateness = (row) => (row.late === "t" ? element("div", { className: "late" }, "missed its deadline") : "");
+const lateness = (row) =>
+  row.late === "t"
+    ? element("div", { className: "late" }, `missed its deadline, ${moment(row.deadline)}`)
+    : row.deadline && isLive(row)
+      ? element("div", { className: "quiet" }, `due ${moment(row.deadline)}`)
+      : "";
 const progress = (row) => element("div", { className: "quiet" }, element("progress", { value: row.progress ?? 0 }), ` ${Math.floor(100 * row.progress)}%`);
 
 /** The key lets a redrawn button keep the focus. */
@@ -17,8 +22,10 @@ function button(text, key, action) {
   return node;
 }
 
-function confirmed(question, sql) {
+function confirmed(question, sql, no, yes) {
   const dialog = find("#confirm");
+  show("#confirm [autofocus]", no);
+  show("#confirm [value=yes]", yes);
   show("#confirm div", element("h2", {}, question), element("pre", {}, sql));
   dialog.returnValue = "";
   dialog.showModal();
@@ -28,7 +35,7 @@ function confirmed(question, sql) {
 async function cancel(row) {
   const [what, id] = row.name === undefined ? ["statement", row.query_id] : ["job", row.name];
   const pause = row.scheduled === "t" ? " Its schedule will be paused until RESUME JOB." : "";
-  if (await confirmed(`Cancel ${row.user_name}'s ${what} ${id}?${pause}`, row.sql)) await call(`cancel-${what}`, { id, queryId: row.query_id });
+  if (await confirmed(`Cancel ${row.user_name}'s ${what} ${id}?${pause}`, row.sql, "Let it run", "Cancel it")) await call(`cancel-${what}`, { id, queryId: row.query_id });
 }
 
 function proxyNote(site) {
@@ -43,16 +50,20 @@ async function showDetails(id, ended) {
   const [statement] = records(found.statement);
   if (!statement) throw new Error("That statement is no longer kept.");
   const sites = records(found.sites);
+  const cause = (row) => (row.cause === "coordinator" ? "no coordinator ran it" : row.cause);
+  const times = found.times ? records(found.times).map((row) => `${duration(Number(row.seconds))}: ${cause(row)}`) : [];
   const part = (title, text) => (text ? [element("h3", {}, title), element("pre", {}, text)] : []);
   const site = [["Site", (row) => row.site], ["Function", (row) => row.function], ["Model", (row) => row.model]];
   show(
     "#details div",
     element("h2", {}, statement.job ? `Job ${statement.job}` : `Statement ${id}`),
     note(`${count(statement.calls)} model calls, cost ${money(statement.cost)}, as of ${new Date().toLocaleTimeString("en-GB")}`),
+    ...(statement.deadline ? [note(`Its deadline: ${moment(statement.deadline)}.`)] : []),
     ...sites.flatMap(proxyNote),
     ...part("SQL", statement.sql),
     ...part("Error", statement.error),
     ...part("Why rows failed", statement.failure_reasons),
+    ...part("Where its time went", times.join("\n")),
     ...part("Plan", statement.plan),
     element("h3", {}, statement.job ? "Calls by call site, in its latest run alone" : "Calls by call site"),
     table(sites, [...site, number("Shared", "shared_calls"), number("Stored", "cache_hits"), ...proxyColumn(sites), ...usageColumns], "None to show."),
@@ -63,18 +74,38 @@ async function showDetails(id, ended) {
 const details = (row, place, act, ended = "") =>
   row.query_id ? button("Details", `${place} ${row.query_id} ${ended}`, () => act(() => showDetails(row.query_id, ended))) : "";
 
+/** The buttons of a schedule, as its state allows. */
+export function stepButtons(row, place, act) {
+  const starter = (verb, rest) =>
+    button(verb, `${place} ${row.name}`, () =>
+      act(async () => {
+        const question = `${verb} ${row.user_name}'s job ${row.name}${rest}?`;
+        if (await confirmed(question, row.sql, "Leave it", `${verb} it`)) await call(`${verb.toLowerCase()}-job`, { id: row.name });
+      }),
+    );
+  const stopped = ["failed", "cancelled"].includes(row.last_state);
+  const idle = !["running", "queued"].includes(row.last_state);
+  return element(
+    "span",
+    {},
+    details(row, place, act),
+    row.state === "paused" || stopped ? starter("Resume", stopped ? " where its last run stopped" : "") : "",
+    row.state === "active" && idle ? starter("Run", " now, with all that follows it") : "",
+  );
+}
+
 export function scheduleTable(result, act) {
   const lastRun = (row) => (row.last_state ? element("span", { className: row.last_state }, `${row.last_state}, ${moment(row.last)}`) : "");
   return table(records(result), [
     label("Name", "name"),
     label("User", "user_name"),
-    ["State", state],
+    ["State", (row) => state({ state: row.state })],
     ["SQL", (row) => row.sql, "sql"],
-    ["When", (row) => `${row.schedule} (${row.time_zone})`],
+    ["When", (row) => (row.after ? element("span", { className: "label" }, `after ${row.after}`) : `${row.schedule} (${row.time_zone})`)],
     ["Next run", (row) => moment(row.next)],
     ["Last run", lastRun],
     ["Its cost", (row) => row.cost && money(row.cost), "number"],
-    ["", (row) => details(row, "schedules", act), "actions"],
+    ["", (row) => stepButtons(row, "schedules", act), "actions"],
   ]);
 }
 

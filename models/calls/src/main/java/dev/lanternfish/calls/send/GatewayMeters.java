@@ -36,6 +36,7 @@ final class GatewayMeters {
   private final Counter unanswered;
   private final List<Counter> requests;
   private final Counter throttled;
+  private final Counter unreachable;
   private final Counter inputTokens;
   private final Counter outputTokens;
   private final Timer latency;
@@ -54,6 +55,7 @@ final class GatewayMeters {
             .map(purpose -> counter("requests", gateway, "purpose", purpose))
             .toList();
     throttled = registry.counter("lanternfish.gateway.throttled", "gateway", gateway);
+    unreachable = registry.counter("lanternfish.gateway.unreachable.checks", "gateway", gateway);
     inputTokens = counter("tokens", gateway, "direction", "input");
     outputTokens = counter("tokens", gateway, "direction", "output");
     latency =
@@ -89,6 +91,10 @@ final class GatewayMeters {
     latency.record(nanos, TimeUnit.NANOSECONDS);
     inputTokens.increment(usage.inputTokens());
     outputTokens.increment(usage.outputTokens());
+  }
+
+  void unreachable() {
+    unreachable.increment();
   }
 
   void throttled() {

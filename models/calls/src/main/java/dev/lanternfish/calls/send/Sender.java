@@ -217,6 +217,9 @@ public final class Sender {
   void check(boolean impaired) {
     followGateway();
     reachability.check(impaired, loop.nanos());
+    if (reachability.trouble() != null) {
+      meters.unreachable();
+    }
   }
 
   void close() {

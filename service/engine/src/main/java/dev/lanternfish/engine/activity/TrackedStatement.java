@@ -29,6 +29,7 @@ import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
@@ -99,8 +100,7 @@ public final class TrackedStatement {
   private volatile @Nullable Workload workload;
   private final Object holding = new Object();
   private final IdleTime idleTime = new IdleTime();
-  private volatile long batchAnswers;
-  private volatile long batchInputs;
+  private volatile double batchedShare;
   private volatile @Nullable String heldFor;
   private volatile boolean placed;
   private volatile Demand ofEndedPlans = Demand.NONE;
@@ -347,13 +347,13 @@ public final class TrackedStatement {
     batched = billed;
   }
 
-  /** Counts towards its progress the answers that batches have given to so many inputs. */
-  public void batchesAnswered(long answers, long inputs) {
-    batchInputs = inputs;
-    batchAnswers = answers;
+  /**
+   * Counts towards its progress that batches have given this share of the answers that it needs.
+   */
+  public void batchesAnswered(double share) {
+    batchedShare = share;
   }
 
-  /** Follows an execution until {@link #detach}. */
   public void attach(PlannedQuery plan, Execution execution, Purpose purpose) {
     runs.add(new Run(plan, execution::stats, purpose));
     synchronized (holding) {
@@ -474,10 +474,8 @@ public final class TrackedStatement {
       ExecutionStats stats = run.stats().get();
       calls = run.callsBySite(stats).values().stream().reduce(calls, CallStats::plus);
       waiting = stats.waitingFor().orElse(waiting);
-      if (run.purpose().kind() == Purpose.Kind.SURVEY && batchAnswers > 0) {
-        double answered =
-            (double) batchAnswers / Math.max(batchInputs, run.plan().estimatedCalls());
-        fraction = Math.min(answered, ALMOST_DONE);
+      if (run.purpose().kind() == Purpose.Kind.SURVEY && batchedShare > 0) {
+        fraction = Math.min(batchedShare, ALMOST_DONE);
       }
       if (run.aside()) {
         continue;
@@ -538,6 +536,7 @@ public final class TrackedStatement {
   public List<String> analyzedPlan() {
     List<String> lines = new ArrayList<>();
     CallStats samples = CallStats.ZERO;
+    Set<List<Object>> withBatches = new HashSet<>();
     for (Run run : runs) {
       if (run.purpose().kind() == Purpose.Kind.SAMPLE) {
         samples =
@@ -546,7 +545,12 @@ public final class TrackedStatement {
                 .reduce(samples, CallStats::plus);
       } else if (!run.aside()) {
         ExecutionStats stats = run.stats().get();
-        lines.addAll(run.plan().explainAnalyze(stats.rowsByNode(), stats.callsBySite(), samples));
+        Map<Integer, CallStats> calls = new HashMap<>(stats.callsBySite());
+        run.plan().plan().callSites().stream()
+            .filter(site -> batchedAt.apply(site).calls() > 0)
+            .filter(site -> withBatches.add(List.of(site.id(), site.model().name())))
+            .forEach(site -> calls.merge(site.id(), batchedAt.apply(site), CallStats::plus));
+        lines.addAll(run.plan().explainAnalyze(stats.rowsByNode(), calls, samples));
         samples = CallStats.ZERO;
       }
     }

@@ -41,6 +41,7 @@ final class BatchRounds {
   private final Deadline deadline;
   private final DeadlinePlan plan;
   private final RoundSurveys surveys;
+  private final BatchProgress progress;
   private final BatchWait wait;
 
   /** What the inputs that the latest round left unanswered take at the live quota. */
@@ -58,7 +59,8 @@ final class BatchRounds {
     deadline = requireNonNull(job.deadline());
     plan = DeadlinePlan.of(scope, query);
     surveys = new RoundSurveys(scope, job, query.plan(), plan, runSurvey, this::remark);
-    wait = new BatchWait(services.catalog(), job, budget, scope.tracked());
+    progress = new BatchProgress(plan);
+    wait = new BatchWait(services.catalog(), job, budget, scope.tracked(), progress);
   }
 
   /** See {@link AdvancePurchase#buy}. */
@@ -80,6 +82,7 @@ final class BatchRounds {
 
   private void buy(int index) {
     Round round = plan.rounds().get(index);
+    progress.begin(round);
     // After RESUME, what the cancelled batches left goes in new ones.
     String key = round.key() + "-" + deadline.at().toEpochMilli();
     if (order(key).isEmpty()) {

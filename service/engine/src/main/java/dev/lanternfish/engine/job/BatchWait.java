@@ -23,7 +23,12 @@ import java.util.function.Function;
 /**
  * A job's wait for some of its batches. It watches the catalog, and holds nothing on any worker.
  */
-record BatchWait(Catalog catalog, JobEntry job, JobBudget budget, TrackedStatement tracked) {
+record BatchWait(
+    Catalog catalog,
+    JobEntry job,
+    JobBudget budget,
+    TrackedStatement tracked,
+    BatchProgress progress) {
   private static final Duration POLL = Duration.ofMillis(100);
 
   static double secondsUntil(Instant time) {
@@ -63,7 +68,7 @@ record BatchWait(Catalog catalog, JobEntry job, JobBudget budget, TrackedStateme
         return live;
       }
       tracked.waitFor(describe(all, open));
-      tracked.batchesAnswered(answers(all), inputs(all));
+      tracked.batchesAnswered(progress.with(answers(all), inputs(all)));
       // A row that is bought live is read and written in the time of its call.
       double left = secondsUntil(due) - passSeconds * answeredShare(all);
       rescuable |= isSafe(live, left);

@@ -35,11 +35,13 @@ public final class Console implements Function<Request, Response> {
           file("query.js", "text/javascript"),
           "/work.js",
           file("work.js", "text/javascript"),
+          "/pipelines.js",
+          file("pipelines.js", "text/javascript"),
           "/gateways.js",
           file("gateways.js", "text/javascript"));
 
   public Console(Coordinator coordinator, GatewayHistory history, Membership membership, Rpc rpc) {
-    var overview = new Overview(coordinator, history, new MissingNodes(membership));
+    var overview = new Overview(coordinator, history, MissingNodes.watching(membership, rpc));
     api = new ConsoleApi(coordinator, overview, membership, rpc);
     iceberg = new IcebergEndpoint(coordinator);
   }

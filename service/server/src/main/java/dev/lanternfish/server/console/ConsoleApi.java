@@ -220,6 +220,8 @@ final class ConsoleApi {
       }
       case "cancel-statement" -> cancelStatement(signIn, id);
       case "cancel-job" -> cancelJob(signIn, id, body.path("queryId").asText());
+      case "run-job" -> runApart(signIn, "RUN JOB " + quoted(id, "\""));
+      case "resume-job" -> runApart(signIn, "RESUME JOB " + quoted(id, "\""));
       default -> Reply.error(404, "No such action.");
     };
   }

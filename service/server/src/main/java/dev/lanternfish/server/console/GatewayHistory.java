@@ -36,7 +36,8 @@ public final class GatewayHistory implements AutoCloseable {
       Use tokensPerMinute,
       Use inFlight,
       double throttledPerSecond,
-      @Nullable Double meanLatencySeconds) {}
+      @Nullable Double meanLatencySeconds,
+      @Nullable Long failingSinceEpochMillis) {}
 
   private final Rpc rpc;
   private final Membership membership;
@@ -104,6 +105,7 @@ public final class GatewayHistory implements AutoCloseable {
   private static final class Series {
     final Queue<Sample> samples = EvictingQueue.create(SAMPLES);
     final Deque<Counted> lastMinute = new ArrayDeque<>();
+    final GatewayTrouble trouble = new GatewayTrouble();
     Map<Peer, GatewayCounters> last = Map.of();
 
     /** What was sent in the period that began at a time. */
@@ -118,6 +120,7 @@ public final class GatewayHistory implements AutoCloseable {
       double throttled = 0;
       double replies = 0;
       double replySeconds = 0;
+      double failures = 0;
       for (var owner : counters.entrySet()) {
         GatewayCounters now = owner.getValue();
         GatewayCounters before = last.get(owner.getKey());
@@ -129,9 +132,11 @@ public final class GatewayHistory implements AutoCloseable {
           throttled += (now.throttled() - before.throttled()) / seconds;
           replies += now.replies() - before.replies();
           replySeconds += now.replySeconds() - before.replySeconds();
+          failures += now.failures() - before.failures();
         }
       }
       last = counters;
+      trouble.add(System.currentTimeMillis(), replies, failures);
       lastMinute.add(new Counted(lastNanos, sent, tokens));
       lastNanos = System.nanoTime();
       lastMinute.removeIf(each -> lastNanos - each.fromNanos() > TimeUnit.MINUTES.toNanos(1));
@@ -148,7 +153,8 @@ public final class GatewayHistory implements AutoCloseable {
                   counters.values().stream().mapToDouble(GatewayCounters::open).sum(),
                   quota.maxInFlight()),
               throttled,
-              replies == 0 ? null : replySeconds / replies));
+              replies == 0 ? null : replySeconds / replies,
+              trouble.sinceEpochMillis()));
     }
   }
 }

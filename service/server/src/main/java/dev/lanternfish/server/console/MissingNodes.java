@@ -2,14 +2,19 @@ package dev.lanternfish.server.console;
 
 import static java.util.Objects.requireNonNullElse;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.net.Rpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -19,15 +24,22 @@ final class MissingNodes {
 
   /**
    * @param state "stopped" for a worker that drained first, and otherwise "lost"
+   * @param sinceIsKnown false if it never answered this process, which knew it only from the store
    * @param backEpochMillis null while it is away
    */
-  record Missing(String name, String state, long sinceEpochMillis, @Nullable Long backEpochMillis) {
+  record Missing(
+      String name,
+      String state,
+      long sinceEpochMillis,
+      boolean sinceIsKnown,
+      @Nullable Long backEpochMillis) {
     @Nullable Missing onceBack() {
       return state.equals("lost")
           ? new Missing(
               name,
               state,
               sinceEpochMillis,
+              sinceIsKnown,
               requireNonNullElse(backEpochMillis, System.currentTimeMillis()))
           : null;
     }
@@ -36,9 +48,18 @@ final class MissingNodes {
   private final Map<String, Missing> byName = new TreeMap<>();
   private List<Member> before = List.of();
 
-  MissingNodes(Membership membership) {
-    membership.onChange(this::compare);
-    compare(membership);
+  private final Set<Peer> heard = ConcurrentHashMap.newKeySet();
+  private final Function<Peer, CompletableFuture<?>> ping;
+
+  MissingNodes(Function<Peer, CompletableFuture<?>> ping) {
+    this.ping = ping;
+  }
+
+  static MissingNodes watching(Membership membership, Rpc rpc) {
+    var nodes = new MissingNodes(peer -> rpc.call(peer, GatewayCounters.PING, true));
+    membership.onChange(nodes::compare);
+    nodes.compare(membership);
+    return nodes;
   }
 
   synchronized List<Missing> list() {
@@ -46,16 +67,29 @@ final class MissingNodes {
   }
 
   private synchronized void compare(Membership membership) {
-    List<Member> now = membership.members();
+    compare(membership.members());
+  }
+
+  synchronized void compare(List<Member> now) {
     Set<Peer> present = now.stream().map(Member::peer).collect(Collectors.toSet());
     for (Member member : before) {
       if (!present.contains(member.peer())) {
         String state = member.state() == Member.State.DRAINING ? "stopped" : "lost";
         byName.put(
-            member.name(), new Missing(member.name(), state, System.currentTimeMillis(), null));
+            member.name(),
+            new Missing(
+                member.name(),
+                state,
+                System.currentTimeMillis(),
+                heard.remove(member.peer()),
+                null));
       }
     }
     before = now;
+    heard.retainAll(present);
+    for (Peer peer : Sets.difference(present, heard).immutableCopy()) {
+      var _ = ping.apply(peer).thenRun(() -> heard.add(peer));
+    }
     now.forEach(member -> byName.computeIfPresent(member.name(), (_, gone) -> gone.onceBack()));
     byName.values().removeIf(missing -> !isRecent(missing));
   }

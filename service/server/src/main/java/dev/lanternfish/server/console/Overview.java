@@ -11,6 +11,7 @@ record Overview(Coordinator coordinator, GatewayHistory history, MissingNodes mi
   private static final String JOBS =
       """
       SELECT name, name IN (SELECT name FROM system.schedules) AS scheduled, query_id, user_name, state, waiting_for, late,
+        extract(epoch FROM deadline) AS deadline,
         left(sql, 300) AS sql, progress, seconds_left,
              CASE WHEN ended_at IS NULL THEN rows_done ELSE rows END AS rows, failed_rows, calls, proxy_answers, cost,
              extract(epoch FROM submitted_at) AS started, extract(epoch FROM ended_at) AS ended,
@@ -34,9 +35,12 @@ record Overview(Coordinator coordinator, GatewayHistory history, MissingNodes mi
 """
 SELECT s.name, s.user_name, s.state, s.schedule, s.time_zone, left(s.sql, 300) AS sql,
   extract(epoch FROM s.next_run_at) AS next, j.state AS last_state, j.query_id,
-  extract(epoch FROM j.submitted_at) AS last, j.cost
-FROM system.schedules s LEFT JOIN (SELECT DISTINCT ON (name) * FROM system.jobs ORDER BY name, submitted_at DESC) j USING (name)
+  extract(epoch FROM j.submitted_at) AS last, j.cost, s.after, s.waiting_for,
+  greatest(0, extract(epoch FROM coalesce(j.ended_at, now()) - j.submitted_at)) AS seconds
+FROM system.schedules s LEFT JOIN system.jobs j ON j.query_id = s.last_query_id
 ORDER BY s.name""";
+
+  private static final String DEPENDENCIES = "SELECT * FROM system.job_dependencies ORDER BY 1, 2";
 
   /** The statements of the last $1 days whose user, tag, job or text has $2 in it. */
   private static final String FOUND =
@@ -52,13 +56,17 @@ SELECT query_tag, count(*) AS statements, sum(calls) AS calls, sum(input_tokens)
 """
           + FOUND
           + "GROUP BY 1 ORDER BY cost DESC, 1 LIMIT 50";
+
+  /** A job's record that no coordinator wrote is of a batch that was billed after the run. */
   private static final String HISTORY =
 """
 SELECT query_id, user_name, query_tag, job, left(sql, 300) AS sql, extract(epoch FROM ended_at) AS ended, rows, calls, cost,
-  CASE WHEN job IS NOT NULL AND error_code IN ('57P01', '08006') THEN 'interrupted' ELSE state END AS state
+  CASE WHEN job IS NOT NULL AND error_code IN ('57P01', '08006') THEN 'interrupted'
+       WHEN job IS NOT NULL AND coordinator IS NULL THEN 'billed_later' ELSE state END AS state
 """
           + FOUND
           + "ORDER BY ended_at DESC LIMIT 50";
+
   private static final String OLD_DETAILS =
       "SELECT NULL AS job, sql, error, failure_reasons, calls, cost FROM system.query_history WHERE query_id = $1 ORDER BY ended_at DESC LIMIT 1";
 
@@ -77,10 +85,14 @@ SELECT query_id, user_name, query_tag, job, left(sql, 300) AS sql, extract(epoch
   private static final String DETAILS =
       """
       SELECT *, (SELECT max(plan) FROM system.query_plans WHERE query_id = $1) AS plan
-      FROM (SELECT name AS job, sql, error, failure_reasons, calls, cost FROM system.jobs WHERE query_id = $1
+      FROM (SELECT name AS job, sql, error, failure_reasons, calls, cost, extract(epoch FROM deadline) AS deadline
+            FROM system.jobs WHERE query_id = $1
             UNION ALL
-            SELECT NULL, sql, error, failure_reasons, calls, cost FROM system.queries WHERE query_id = $1) AS found
+            SELECT NULL, sql, error, failure_reasons, calls, cost, NULL FROM system.queries WHERE query_id = $1) AS found
       ORDER BY job NULLS LAST LIMIT 1""";
+
+  private static final String TIMES =
+      "SELECT cause, seconds FROM system.job_time WHERE query_id = $1 AND seconds >= 0.05 ORDER BY 2 DESC";
 
   private static final String SITES =
       "SELECT * FROM system.call_sites WHERE query_id = $1 ORDER BY site";
@@ -96,6 +108,8 @@ SELECT query_id, user_name, query_tag, job, left(sql, 300) AS sql, extract(epoch
           Rows.of(session.query(STATEMENTS, String.valueOf(endedStatements))),
           "schedules",
           Rows.of(session.query(SCHEDULES)),
+          "dependencies",
+          Rows.of(session.query(DEPENDENCIES)),
           "spend",
           Rows.of(session.query(SPEND)),
           "groups",
@@ -121,6 +135,8 @@ SELECT query_id, user_name, query_tag, job, left(sql, 300) AS sql, extract(epoch
       return Map.of(
           "statement",
           Rows.of(recent.rows().isEmpty() ? session.query(OLD_DETAILS, queryId) : recent),
+          "times",
+          Rows.of(session.query(TIMES, queryId)),
           "sites",
           Rows.of(session.query(SITES, queryId)));
     }
