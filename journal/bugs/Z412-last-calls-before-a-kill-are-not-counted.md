@@ -9,6 +9,8 @@ After both workers of a job were killed, the gateway had seen 4,029 requests, an
 Workers report what they have sent every so often, and a coordinator saves that every 5 s. Budgets and daily limits hold all the same, since they count a lost node's whole share as spent
 ([K11](fixed/K11-killed-coordinator-voids-budgets.md)).
 
+At 1,000 requests a second, one run lacked about 100 calls after a worker's kill, 1,700 more after that of the job's coordinator, and 800 more after both coordinators'. The gap did not grow between kills.
+
 **No count can be exact.** Recording a request and sending it are two steps. Whichever is first, a kill just after it and a kill just before or after the other can leave the same record, with different counts at the gateway, which cannot be asked. A reply's tokens die with the node in the same way. The gap could be narrowed, or shown beside the figure. No fix was tried.
 
 0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.

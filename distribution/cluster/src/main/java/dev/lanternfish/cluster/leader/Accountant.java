@@ -54,6 +54,11 @@ final class Accountant {
   private List<Peer> owners = List.of();
   private Map<String, String> standIns = Map.of();
   private Account written;
+
+  /** This gateway and those that pools join it to. Their owners have one queue for them all. */
+  private List<Accountant> group = List.of();
+
+  private double sentPerSecond;
   private int leastOwners;
   private int lastCalledFor;
 
@@ -173,16 +178,12 @@ final class Accountant {
       if (share.shards() > 0 && dealt.getOrDefault(share.holder(), 0) == share.shards()) {
         open += holding.openRequests();
         demands.add(
-            new Lending.Demand(
-                share,
-                use(share, traffic),
-                keptWaiting,
-                holding.queue(share),
-                traffic.sentPerSecond()));
+            new Lending.Demand(share, use(share, traffic), keptWaiting, holding.queue(share)));
         waits.add(new Turns.Demand(share, holding.waitingTokens(), traffic.sent() > 0));
       }
     }
-    lending.review(demands);
+    sentPerSecond = total.sentPerSecond();
+    lending.review(demands, group.stream().mapToDouble(each -> each.sentPerSecond).sum());
     turns.review(written.quota(), waits);
     reviewRefusals(total);
     tinyLimit.review(total, backoff.rate());
@@ -239,7 +240,8 @@ final class Accountant {
   }
 
   /** Takes the owners for the next ledger. */
-  void assign(List<Peer> chosen, Map<String, String> chosenStandIns) {
+  void assign(List<Peer> chosen, Map<String, String> chosenStandIns, List<Accountant> joined) {
+    group = joined;
     if (!chosen.equals(owners) || !chosenStandIns.equals(standIns)) {
       owners = chosen;
       standIns = chosenStandIns;

@@ -1,6 +1,7 @@
 package dev.lanternfish.cluster.leader;
 
 import com.google.common.math.Quantiles;
+import dev.lanternfish.cluster.leader.ControlLedger.Share;
 import dev.lanternfish.cluster.leader.Lending.Demand;
 import dev.lanternfish.net.Peer;
 import java.util.HashMap;
@@ -18,11 +19,11 @@ final class CatchUp {
   private static final int REVIEWS_PER_CHANGE = 4;
 
   // Queues are measured against the median one, which askers keep at about a second's requests.
-  private static final double HARMLESS_LAG = 3;
-  private static final double LAG_PER_SHARE = 12;
+  private static final double HARMLESS_LAG = 2;
+  private static final double LAG_PER_SHARE = 10;
 
-  /** When the other queues are shorter, one is measured against this much of its own requests. */
-  private static final double SHORTEST_USUAL_SECONDS = 0.5;
+  /** When the median queue is shorter, as when rows come in bursts, this stands in for it. */
+  private static final double SHORTEST_USUAL_SECONDS = 1;
 
   /** Queues this short differ by chance. */
   private static final double SHORTEST_USUAL = 16;
@@ -49,10 +50,16 @@ final class CatchUp {
   private Map<Peer, Integer> borrowed = Map.of();
   private int reviews;
 
+  /** Each owner's shortest queue since the last change. A burst is no reason to move permits. */
+  private final Map<Peer, Long> lasting = new HashMap<>();
+
   /** The parts that each owner has beyond those of its shards. They add up to 0. */
-  Map<Peer, Integer> review(List<Demand> owners) {
-    if (owners.size() > 1 && ++reviews % REVIEWS_PER_CHANGE == 0) {
-      borrowed = loans(owners);
+  Map<Peer, Integer> review(List<Demand> owners, double perSecond) {
+    owners.forEach(
+        each -> lasting.merge(each.share().holder(), each.queue().requests(), Math::min));
+    if (++reviews % REVIEWS_PER_CHANGE == 0) {
+      borrowed = owners.size() > 1 ? loans(owners, perSecond) : Map.of();
+      lasting.clear();
     }
     return owners.stream().filter(each -> borrowed.containsKey(each.share().holder())).count()
             == borrowed.size()
@@ -60,14 +67,15 @@ final class CatchUp {
         : Map.of();
   }
 
-  private static Map<Peer, Integer> loans(List<Demand> owners) {
-    double usualPerPart =
+  private Map<Peer, Integer> loans(List<Demand> owners, double perSecond) {
+    double medianPerPart =
         Quantiles.scale(owners.size() - 1)
             .index((owners.size() - 1) / 2)
             .compute(
                 owners.stream()
                     .map(each -> (double) each.queue().requests() / each.ownParts())
                     .toList());
+    double usualPerPart = Math.max(medianPerPart, SHORTEST_USUAL_SECONDS * perSecond / Share.PARTS);
     Map<Demand, Integer> wishes = new LinkedHashMap<>();
     Map<Demand, Integer> lenders = new LinkedHashMap<>();
     for (Demand owner : owners) {
@@ -87,13 +95,11 @@ final class CatchUp {
     return loans;
   }
 
-  private static int wish(Demand owner, double usualPerPart) {
+  private int wish(Demand owner, double usualPerPart) {
     int own = owner.ownParts();
-    double ownRate = owner.sentPerSecond() * own / Math.max(1, owner.usedParts());
-    double usual =
-        Math.max(usualPerPart * own, Math.max(SHORTEST_USUAL, SHORTEST_USUAL_SECONDS * ownRate));
-    double needed =
-        Math.min(MOST_SHARES, (owner.queue().requests() / usual - HARMLESS_LAG) / LAG_PER_SHARE);
+    double usual = Math.max(SHORTEST_USUAL, usualPerPart * own);
+    double lag = lasting.getOrDefault(owner.share().holder(), 0L) / usual;
+    double needed = Math.min(MOST_SHARES, (lag - HARMLESS_LAG) / LAG_PER_SHARE);
     double usable = usableParts(owner) / own - 1;
     return own * (int) Math.round(Math.min(needed, usable) * STEPS_PER_SHARE) / STEPS_PER_SHARE;
   }

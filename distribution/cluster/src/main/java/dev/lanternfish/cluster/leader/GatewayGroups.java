@@ -62,7 +62,7 @@ final class GatewayGroups {
           workers.stream().filter(each -> !dealtOut.contains(each.peer())).toList();
       dealtOut.addAll(Complaints.dealtOut(able, count, now));
       List<Peer> owners = choice.choose(count, workers, dealtOut, !busy.isEmpty(), now);
-      group.forEach(each -> each.assign(owners, choice.standIns()));
+      group.forEach(each -> each.assign(owners, choice.standIns(), group));
     }
   }
 

@@ -269,7 +269,7 @@ final class LeaderTerm {
     accountants.forEach(
         (gateway, accountant) -> {
           if (!quotas.byGateway().containsKey(gateway)) {
-            accountant.assign(List.of(), Map.of());
+            accountant.assign(List.of(), Map.of(), List.of());
           }
         });
     groups.assign(

@@ -22,8 +22,7 @@ final class Lending {
    * @param use the part that it used of the limit that binds it most
    * @param keptWaiting whether requests waited for permits all the time
    */
-  record Demand(
-      Share share, double use, boolean keptWaiting, CatchUp.Queue queue, double sentPerSecond) {
+  record Demand(Share share, double use, boolean keptWaiting, CatchUp.Queue queue) {
     int ownParts() {
       return share.shards() * Share.PARTS_PER_SHARD;
     }
@@ -48,7 +47,10 @@ final class Lending {
     catchUp = new CatchUp();
   }
 
-  void review(List<Demand> owners) {
+  /**
+   * @param perSecond how many requests leave all the owners' queues, for any gateway
+   */
+  void review(List<Demand> owners, double perSecond) {
     Map<Peer, Integer> idle = new HashMap<>();
     Map<Peer, Integer> next = new HashMap<>();
     List<Peer> borrowers = new ArrayList<>();
@@ -72,7 +74,7 @@ final class Lending {
       next.put(borrowers.get(i), (spare + i) / borrowers.size());
     }
     idleReviews = idle;
-    Map<Peer, Integer> toCatchUp = catchUp.review(owners);
+    Map<Peer, Integer> toCatchUp = catchUp.review(owners, perSecond);
     borrowed = borrowers.isEmpty() || spare == 0 ? toCatchUp : next;
   }
 }

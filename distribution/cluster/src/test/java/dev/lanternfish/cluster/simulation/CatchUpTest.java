@@ -48,6 +48,18 @@ class CatchUpTest extends Scenario {
   }
 
   @Test
+  void burstsAtOneOwnerAfterAnotherMoveNoPermits() {
+    start(perSecond(RATE), 1, 8);
+    double calm = rate(5);
+    for (int burst = 0; burst < 15; burst++) {
+      owners().get(burst % owners().size()).claimsQueuedUntil = in(2);
+      rate(2);
+    }
+    double sent = world.gateway.inLast(30 * SECOND).size();
+    assertThat(sent / 30).isGreaterThan(0.998 * calm);
+  }
+
+  @Test
   void anOwnerThatCannotUseItsOwnShareTakesNoneFromTheOthers() {
     startJob(perSecond(RATE));
     Machine slow = owners().getFirst();
