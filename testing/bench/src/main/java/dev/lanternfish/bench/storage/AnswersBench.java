@@ -112,7 +112,16 @@ public final class AnswersBench implements Callable<Integer> {
         Thread.sleep(200);
       }
       cluster.down();
-      answers.add(size * 1_000_000L - count - (long) ROUNDS * newTexts, !upgraded);
+      long more = size * 1_000_000L - count - (long) ROUNDS * newTexts;
+      if (upgraded) {
+        answers.add(more, false);
+      } else {
+        // After the merge, each stored text lies in a page of its own, among the others.
+        answers.addRuns(more);
+        long start = System.nanoTime();
+        answers.compactAll();
+        System.out.printf("one merge of %d million took %.0f s%n", size, secondsSince(start));
+      }
       count = size * 1_000_000L;
       last = measure(cluster, model, store, size);
     }
