@@ -28,6 +28,7 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ final class LogWriter {
   private final LogReader reader;
   private final EntryRace races;
   private final Turns turns;
+  private final Linger linger;
   private final Sleeper sleeper;
   private final Supplier<CatalogSnapshot> read;
   private final UUID writer = UUID.randomUUID();
@@ -68,13 +70,14 @@ final class LogWriter {
       LogReader reader,
       EntryRace races,
       Turns turns,
-      Sleeper sleeper,
+      RoundTrips roundTrips,
       Supplier<CatalogSnapshot> read) {
     this.store = store;
     this.reader = reader;
     this.races = races;
     this.turns = turns;
-    this.sleeper = sleeper;
+    sleeper = roundTrips.clock();
+    linger = new Linger(roundTrips);
     this.read = read;
   }
 
@@ -110,7 +113,7 @@ final class LogWriter {
             .limit(MOST_PROPOSERS)
             .takeWhile(Objects::nonNull)
             .sorted(Comparator.comparing(member -> member.key() != null))
-            .toList();
+            .collect(Collectors.toCollection(ArrayList::new));
     var round = new Round(members);
     Verdict verdict;
     try {
@@ -141,6 +144,9 @@ final class LogWriter {
     private boolean needsEntry;
     private boolean sent;
 
+    /** Whether a member knows a later version. */
+    private boolean baseIsOld;
+
     /** Whether the base is from a read that began after the last of the commits did. */
     private boolean fresh;
 
@@ -151,11 +157,17 @@ final class LogWriter {
     Verdict run() {
       long start = sleeper.nanoTime();
       CatalogSnapshot base = chooseBase();
-      if (!gather(base)) {
+      gather(base, members);
+      boolean writes = needsEntry || !changes.isEmpty() || !additions.isEmpty();
+      if (writes && !baseIsOld && store.isRemote()) {
+        int updates = (int) members.stream().filter(member -> member.key() == null).count();
+        linger.await(() -> updates + additionCount(), () -> takeLatecomers(base));
+      }
+      if (baseIsOld) {
         last = LastRound.HAD_OLD_BASE;
         return new Again();
       }
-      if (changes.isEmpty() && additions.isEmpty() && !needsEntry) {
+      if (!writes) {
         return proposals.isEmpty() || isNewest(base) ? new Stands(base) : new Again();
       }
       reader.noteWriting(true);
@@ -173,7 +185,7 @@ final class LogWriter {
               .entryAfter(base, changes.and(StoreIdentity.recordWriter(base, writer)))
               .holding(proposals);
       sent = true;
-      EntryRace.Won won = races.race(base, entry);
+      EntryRace.Won won = races.race(base, entry, linger.beforeNextRead(additionCount()));
       if (announce instanceof Consumer<CatalogSnapshot> colleagues) {
         colleagues.accept(won.catalog());
       }
@@ -185,6 +197,7 @@ final class LogWriter {
       }
       Metrics.counter("lanternfish.catalog.entries").increment();
       turns.won(start);
+      linger.noteEntry(additionCount());
       checkpointIfDue(won.catalog());
       return new Stands(won.catalog());
     }
@@ -217,9 +230,8 @@ final class LogWriter {
       return fresh || EntryRace.untilAnswered(patience(), read).version() == base.version();
     }
 
-    /** False if a member knows a later version. */
-    private boolean gather(CatalogSnapshot base) {
-      for (Proposer member : members) {
+    private void gather(CatalogSnapshot base, List<Proposer> some) {
+      for (Proposer member : some) {
         switch (member.propose(base, changes)) {
           case Proposal proposal -> {
             proposals.add(proposal.id());
@@ -231,11 +243,28 @@ final class LogWriter {
           }
           case Decline.NO_ANSWER -> leftOut.put(member, new Again());
           case Decline.BASE_IS_OLD -> {
-            return false;
+            baseIsOld = true;
+            return;
           }
         }
       }
-      return true;
+    }
+
+    /** It takes only additions, since those must come after all other changes. */
+    private boolean takeLatecomers(CatalogSnapshot base) {
+      List<Proposer> late =
+          waiting.stream()
+              .filter(each -> each.key() != null)
+              .limit(MOST_PROPOSERS - members.size())
+              .toList();
+      waiting.removeAll(late);
+      members.addAll(late);
+      gather(base, late);
+      return !baseIsOld && members.size() < MOST_PROPOSERS;
+    }
+
+    private int additionCount() {
+      return additions.values().stream().mapToInt(List::size).sum();
     }
 
     /** False if a key's additions failed. The other members may have built on their changes. */

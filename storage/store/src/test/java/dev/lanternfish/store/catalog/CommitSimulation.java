@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.math.Quantiles;
+import com.google.common.math.Stats;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.catalog.SimulatedCluster.Node;
 import java.time.Duration;
@@ -28,6 +29,7 @@ final class CommitSimulation {
   private final CommitHistory history = new CommitHistory();
   private final List<Node> running = new ArrayList<>();
   private boolean faulty;
+  private int feeders;
 
   private CommitSimulation(long seed) {
     cluster = new SimulatedCluster(seed);
@@ -39,9 +41,11 @@ final class CommitSimulation {
       var simulation = new CommitSimulation(seed);
       try {
         switch (arguments[0]) {
-          case "faults" -> simulation.faults();
+          case "faults" -> simulation.faults(0);
+          case "fed-faults" -> simulation.faults(6);
           case "idle" -> simulation.idle();
           case "feed" -> simulation.feed();
+          case "strangers" -> simulation.strangers();
           case "pruned" -> simulation.prunedNumber();
           case "late-head" -> simulation.lateHead();
           case "late-member" -> simulation.lateMember();
@@ -59,7 +63,8 @@ final class CommitSimulation {
     }
   }
 
-  private void faults() {
+  private void faults(int feedersOfEach) {
+    feeders = feedersOfEach;
     faulty = true;
     cluster.store.faultRate = world.anyOf(List.of(0.002, 0.02, 0.08));
     cluster.lossRate = world.anyOf(List.of(0.0, 0.005, 0.05));
@@ -91,7 +96,22 @@ final class CommitSimulation {
               for (int i = 0; i < (joins ? 3 : 1); i++) {
                 node.process.start(() -> act(node, pause));
               }
+              for (int i = 0; i < (joins ? feeders : 0); i++) {
+                node.process.start(() -> addWithoutAPause(node));
+              }
             }));
+  }
+
+  private void addWithoutAPause(Node node) {
+    while (faulty) {
+      try {
+        history.read(node.catalog()::snapshot);
+        node.process.sleep(TRIP);
+        history.commit(node, node.catalog(), 1, () -> false);
+      } catch (SqlException _) {
+        node.process.sleep(TRIP);
+      }
+    }
   }
 
   private void act(Node node, Duration pause) {
@@ -217,8 +237,29 @@ final class CommitSimulation {
     AtomicLong longest = feedThrough(nodes);
     world.runUntil(() -> false, TRIP.multipliedBy(500));
     System.out.printf("%d commits, longest %d%n", history.acknowledged(), longest.get());
-    assertThat(history.acknowledged()).as("commits").isGreaterThan(30 * 500 / 10);
+    assertThat(history.acknowledged()).as("commits").isGreaterThan(30 * 500 / 7);
     assertThat(Duration.ofNanos(longest.get())).isLessThan(TRIP.multipliedBy(22));
+  }
+
+  /** Each commit is of another client, so it is no use to wait for any. */
+  private void strangers() {
+    List<Node> nodes = startQuietly();
+    List<Long> nanos = new ArrayList<>();
+    for (int i = 0; i < 3000; i++) {
+      Node node = world.anyOf(nodes);
+      node.process.start(
+          () -> {
+            node.process.sleep(world.upTo(TRIP.multipliedBy(1000)));
+            long start = world.now();
+            history.commit(node, node.catalog(), 1, () -> false);
+            nanos.add(world.now() - start);
+          });
+    }
+    world.runUntil(() -> nanos.size() == 3000, TRIP.multipliedBy(1100));
+    double trips = Stats.meanOf(nanos) / TRIP.toNanos();
+    System.out.printf("a mean of %.2f round trips%n", trips);
+    // An entry that never waits gives 6.4.
+    assertThat(trips).isLessThan(6.7);
   }
 
   /** A tool commits, and prunes the log past all that the coordinators know. */

@@ -20,6 +20,16 @@ class CommitSimulationTest {
   }
 
   @Test
+  void theSameHoldsWhileEntriesWaitForTheirCrowds() throws Exception {
+    simulate("fed-faults", Integer.getInteger("seeds", 5));
+  }
+
+  @Test
+  void entriesSeldomWaitForWritersThatDoNotComeAgain() throws Exception {
+    simulate("strangers", 1);
+  }
+
+  @Test
   void whenIdleAReadTakesOneRoundTripACommitThreeAndAnAdditionFour() throws Exception {
     simulate("idle", 2);
   }
