@@ -72,7 +72,7 @@ public final class Catalog {
     this.migration = migration;
     races = new EntryRace(store, log, reader, reads, writes, sleeper);
     turns = new Turns(sleeper);
-    writer = new LogWriter(store, reader, races, turns, roundTrips, this::readStore);
+    writer = new LogWriter(store, reader, races, turns, sleeper, this::readStore);
     commits = new CommitQueue(reader, writer, sleeper, this::snapshot);
     reports = new Reports(log, reader, roundTrips);
   }

@@ -6,7 +6,6 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Patience;
 import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.StoreException;
-import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -102,10 +101,9 @@ final class EntryRace {
   /**
    * Returns what follows the base, which may be a rival's entry.
    *
-   * @param readsWait how long reads are still held back once the entry is confirmed
    * @throws SqlException 08007 if that is unknown. After any other, the entry was not stored
    */
-  Won race(CatalogSnapshot base, Entry entry, Duration readsWait) {
+  Won race(CatalogSnapshot base, Entry entry) {
     record Race(Entry winner, @Nullable Won own) {}
     try {
       Race race =
@@ -117,7 +115,7 @@ final class EntryRace {
                 return new Race(
                     winner,
                     winner.id().equals(entry.id()) ? confirmOwn(base, entry, beside.get()) : null);
-              }, readsWait);
+              });
       return race.own != null ? race.own : confirm(base, race.winner, reader::confirmRead);
     } catch (SqlException e) {
       throw e;

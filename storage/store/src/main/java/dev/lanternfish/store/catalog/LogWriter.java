@@ -28,7 +28,6 @@ import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -43,7 +42,6 @@ final class LogWriter {
   private final LogReader reader;
   private final EntryRace races;
   private final Turns turns;
-  private final Linger linger;
   private final Sleeper sleeper;
   private final Supplier<CatalogSnapshot> read;
   private final UUID writer = UUID.randomUUID();
@@ -70,14 +68,13 @@ final class LogWriter {
       LogReader reader,
       EntryRace races,
       Turns turns,
-      RoundTrips roundTrips,
+      Sleeper sleeper,
       Supplier<CatalogSnapshot> read) {
     this.store = store;
     this.reader = reader;
     this.races = races;
     this.turns = turns;
-    sleeper = roundTrips.clock();
-    linger = new Linger(roundTrips);
+    this.sleeper = sleeper;
     this.read = read;
   }
 
@@ -113,7 +110,7 @@ final class LogWriter {
             .limit(MOST_PROPOSERS)
             .takeWhile(Objects::nonNull)
             .sorted(Comparator.comparing(member -> member.key() != null))
-            .collect(Collectors.toCollection(ArrayList::new));
+            .toList();
     var round = new Round(members);
     Verdict verdict;
     try {
@@ -144,9 +141,6 @@ final class LogWriter {
     private boolean needsEntry;
     private boolean sent;
 
-    /** Whether a member knows a later version. */
-    private boolean baseIsOld;
-
     /** Whether the base is from a read that began after the last of the commits did. */
     private boolean fresh;
 
@@ -157,17 +151,11 @@ final class LogWriter {
     Verdict run() {
       long start = sleeper.nanoTime();
       CatalogSnapshot base = chooseBase();
-      gather(base, members);
-      boolean writes = needsEntry || !changes.isEmpty() || !additions.isEmpty();
-      if (writes && !baseIsOld && store.isRemote()) {
-        int updates = (int) members.stream().filter(member -> member.key() == null).count();
-        linger.await(() -> updates + additionCount(), () -> takeLatecomers(base));
-      }
-      if (baseIsOld) {
+      if (!gather(base)) {
         last = LastRound.HAD_OLD_BASE;
         return new Again();
       }
-      if (!writes) {
+      if (changes.isEmpty() && additions.isEmpty() && !needsEntry) {
         return proposals.isEmpty() || isNewest(base) ? new Stands(base) : new Again();
       }
       reader.noteWriting(true);
@@ -185,7 +173,7 @@ final class LogWriter {
               .entryAfter(base, changes.and(StoreIdentity.recordWriter(base, writer)))
               .holding(proposals);
       sent = true;
-      EntryRace.Won won = races.race(base, entry, linger.beforeNextRead(additionCount()));
+      EntryRace.Won won = races.race(base, entry);
       if (announce instanceof Consumer<CatalogSnapshot> colleagues) {
         colleagues.accept(won.catalog());
       }
@@ -197,7 +185,6 @@ final class LogWriter {
       }
       Metrics.counter("lanternfish.catalog.entries").increment();
       turns.won(start);
-      linger.noteEntry(additionCount());
       checkpointIfDue(won.catalog());
       return new Stands(won.catalog());
     }
@@ -230,8 +217,9 @@ final class LogWriter {
       return fresh || EntryRace.untilAnswered(patience(), read).version() == base.version();
     }
 
-    private void gather(CatalogSnapshot base, List<Proposer> some) {
-      for (Proposer member : some) {
+    /** False if a member knows a later version. */
+    private boolean gather(CatalogSnapshot base) {
+      for (Proposer member : members) {
         switch (member.propose(base, changes)) {
           case Proposal proposal -> {
             proposals.add(proposal.id());
@@ -243,28 +231,11 @@ final class LogWriter {
           }
           case Decline.NO_ANSWER -> leftOut.put(member, new Again());
           case Decline.BASE_IS_OLD -> {
-            baseIsOld = true;
-            return;
+            return false;
           }
         }
       }
-    }
-
-    /** It takes only additions, since those must come after all other changes. */
-    private boolean takeLatecomers(CatalogSnapshot base) {
-      List<Proposer> late =
-          waiting.stream()
-              .filter(each -> each.key() != null)
-              .limit(MOST_PROPOSERS - members.size())
-              .toList();
-      waiting.removeAll(late);
-      members.addAll(late);
-      gather(base, late);
-      return !baseIsOld && members.size() < MOST_PROPOSERS;
-    }
-
-    private int additionCount() {
-      return additions.values().stream().mapToInt(List::size).sum();
+      return true;
     }
 
     /** False if a key's additions failed. The other members may have built on their changes. */

@@ -86,11 +86,6 @@ final class WritePriority {
 
   /** Runs a write with reads held back. */
   <T> T write(Supplier<T> write) {
-    return write(write, Duration.ZERO);
-  }
-
-  /** The same, and they stay held for a while after it. */
-  <T> T write(Supplier<T> write, Duration afterwards) {
     if (!remote) {
       return write.get();
     }
@@ -99,11 +94,7 @@ final class WritePriority {
       holdUntil(done);
       return write.get();
     } finally {
-      if (afterwards.isZero()) {
-        done.complete(null);
-      } else {
-        after(afterwards, () -> done.complete(null));
-      }
+      done.complete(null);
     }
   }
 

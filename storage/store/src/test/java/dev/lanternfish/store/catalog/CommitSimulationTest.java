@@ -20,13 +20,8 @@ class CommitSimulationTest {
   }
 
   @Test
-  void theSameHoldsWhileEntriesWaitForTheirCrowds() throws Exception {
+  void theSameHoldsBesideAFeed() throws Exception {
     simulate("fed-faults", Integer.getInteger("seeds", 5));
-  }
-
-  @Test
-  void entriesSeldomWaitForWritersThatDoNotComeAgain() throws Exception {
-    simulate("strangers", 1);
   }
 
   @Test
