@@ -91,3 +91,22 @@ An `UPDATE` or a merge rebases inside the entry, and adds one for everybody. Eig
 - Writing the next snapshot during the previous entry's swaps would make an entry every three round trips. It was not built: reads could then use only the GETs beside an entry, and by count an insert would take nine.
 - The file's upload could start beside the read, which saves one when idle and none under a feed. It was not built.
 - The second head costs one, and is what [a distributed MinIO needs](two-heads.md).
+
+## Waiting for the last entry's writers: built, and taken out
+
+A log of the leader's rounds, with 50 writers at 100 ms, explained the ten round trips. Entries of 49 appends and of one took turns, and each took 450 ms. The 49 need over two round trips to come again, so they always missed the entry that the one had begun.
+The rest was updates that rebase inside an entry, and a snapshot that took two or three more round trips about every 4 s, for a reason that was not found.
+
+The commit "Let an entry wait for the writers of the last one" holds an entry for up to four round trips, until most of the last one's writers are back, and backs off if they do not come. Its revert follows it.
+Waiting alone gained nothing in the simulation, since the writers' reads came in two waves. With reads held for another quarter of a round trip, its feed made 26% more commits, and clients that never come again waited as long as before.
+
+These are three runs of each in turn, with all three rows side by side on one idle machine of 32 cores. The second column's runs had `bench answers` beside them too, on four other cores.
+
+| `bench commits` | without | with |
+|---|---|---|
+| 50 writers, 100 ms, on 8 cores: commits a second | 37.3, 38.7, 40.9 | 46.9, 49.7, 42.7 |
+| Their p99 | 2.0, 1.7, 2.0 s | 2.0, 2.4, 2.2 s |
+| 200 writers and 1,000 readers, a near MinIO of four nodes, on 16 cores | 325, 351, 339 | 299, 299, 309 |
+| Ten writers, 20 ms, on 4 cores: the longest insert when the leader is killed | 2.3, 1.9, 2.2 s | 3.1, 3.2, 3.2 s |
+
+It won one row of four, and met the target in none of these runs, though one run on a shared machine made 56.5. It could be tried again for stores over 50 ms away alone.

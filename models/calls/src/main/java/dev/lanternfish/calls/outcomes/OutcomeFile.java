@@ -112,7 +112,7 @@ final class OutcomeFile {
         unsaved != null
             ? completedFuture(unsaved.outcomes())
                 .thenApply(buffer -> buffer.readRecord(at.offset(), at.length()))
-            : storage.read(name, HEADER_BYTES + indexBytes + at.offset(), at.length());
+            : storage.readOutcome(name, HEADER_BYTES + indexBytes + at.offset(), at.length());
     return read.thenApply(
         bytes -> {
           var outcome = new Outcome(Outcome.isFailure(at.digest()), bytes);

@@ -20,6 +20,7 @@ import java.time.Instant;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.regex.Pattern;
@@ -46,6 +47,7 @@ public final class OutcomeStorage {
   private static final long PATIENCE = SECONDS.toNanos(3);
   private static final long RELAY_FOR = SECONDS.toNanos(30);
   private static final long RETRY_AFTER = SECONDS.toNanos(1);
+  private static final int MOST_RELAYED_READS = 128;
   private static final Method<Content, Void> WRITE =
       new Method<>("outcomes.write", Content.class, Void.class, Duration.ofSeconds(30));
   private static final Method<Range, byte[]> READ =
@@ -59,6 +61,7 @@ public final class OutcomeStorage {
   private final Executor blocking;
   private final Rpc rpc;
   private final Loop loop;
+  private final Semaphore relayedReads = new Semaphore(MOST_RELAYED_READS);
   private long relayUntil;
 
   /**
@@ -72,7 +75,7 @@ public final class OutcomeStorage {
     this.rpc = rpc;
     this.loop = loop;
     rpc.handle(WRITE, (_, content) -> writeHere(content));
-    rpc.handle(READ, (_, range) -> readHere(range));
+    rpc.handle(READ, (_, range) -> readForAnother(range));
   }
 
   /**
@@ -146,6 +149,15 @@ public final class OutcomeStorage {
         () -> store.put(checked(content.key()), content.bytes()), blocking);
   }
 
+  /** Many workers may lose the store together. One that is refused tries again in a second. */
+  private CompletableFuture<byte[]> readForAnother(Range range) {
+    if (!relayedReads.tryAcquire()) {
+      return CompletableFuture.failedFuture(
+          new SqlException(SqlState.OUT_OF_MEMORY, "this node reads all the outcomes that it can"));
+    }
+    return readHere(range).whenComplete((_, _) -> relayedReads.release());
+  }
+
   private CompletableFuture<byte[]> readHere(Range range) {
     return CompletableFuture.supplyAsync(
         () -> {
@@ -182,6 +194,7 @@ public final class OutcomeStorage {
    */
   final class Access {
     private final Peer coordinator;
+    private final RangeReads outcomes = new RangeReads(this::read);
     private boolean closed;
 
     Access(Peer coordinator) {
@@ -198,7 +211,15 @@ public final class OutcomeStorage {
     }
 
     CompletableFuture<byte[]> read(String key, int offset, int length) {
-      var range = new Range(key, offset, length);
+      return read(new Range(key, offset, length));
+    }
+
+    /** The same, for the reads that may come by the thousand. */
+    CompletableFuture<byte[]> readOutcome(String key, int offset, int length) {
+      return outcomes.read(key, offset, length);
+    }
+
+    private CompletableFuture<byte[]> read(Range range) {
       return persist(() -> readHere(range), () -> rpc.call(coordinator, READ, range));
     }
 
