@@ -68,6 +68,7 @@ and 4,000 requests/s, 80,000 rows used 91.3% of the quota in steady state, and 9
 
 Jetty still ended a connection now and then ([Z5273](bugs/fixed/Z5273-jetty-counts-its-own-resets.md)). Its counter, logged in one run, showed 321 resets of ours and 300 of its own, paired on each connection: it resets a stream again when the upstream's reply finds it gone.
 A pause gathers those in one second, so no pace is safe, and only the total can be bounded. A connection to Jetty now sends 8 beside PINGs, and 70 once it is retired. Other servers keep 180, since an unreset call holds the gateway's slot.
+Three runs with Jetty paused for over a second, ten times each, then lost no connection. The fault had shown in one run of six, so the proof is `PacingTest`'s count and not those runs.
 
 ## Large replies
 
