@@ -59,12 +59,19 @@ public final class Regex {
   /** An automaton pays only for a pattern that is used again and again. */
   private static final int USES_BEFORE_AUTOMATON = 16;
 
+  /** So many choices cannot make a search backtrack far. */
+  private static final int FEW_CHOICES = 8;
+
   private final RegexSyntax syntax;
   private final Supplier<Automaton> asciiAutomaton;
   private final Supplier<Automaton> fullAutomaton;
   private int uses;
   private final @Nullable LiteralSearch required;
   private final @Nullable LiteralSearch starts;
+
+  /** Whether it is only some literals between edges of words, which the other engines find slowly. */
+  private final boolean wholeWords;
+
   private final @Nullable Pattern linear;
 
   /** A class such as {@code \w} takes a millisecond to compile in full, so that is put off. */
@@ -102,6 +109,8 @@ public final class Regex {
     required = LiteralSearch.of(literals.required(), options.ignoresCase()).orElse(null);
     starts = LiteralSearch.of(literals.starts(), options.ignoresCase()).orElse(null);
     String written = parsed.whole().linear();
+    wholeWords =
+        literals.whole() && parsed.hasWordEdges() && CharMatcher.is('|').countIn(written) < FEW_CHOICES;
     String forAscii = CharacterClasses.writtenOut(written, Ascii.MAX);
     int preference = prefersShortest() ? 0 : Pattern.LONGEST_MATCH;
     linear = parsed.needsBacktracking() ? null : compile(forAscii, preference);
@@ -148,6 +157,9 @@ public final class Regex {
     if (lacksLiterals(bytes)) {
       return false;
     }
+    if (wholeWords && starts != null) {
+      return beginsAt(starts, bytes, bytes.toStringUtf8());
+    }
     Automaton automaton = automatonFor(bytes);
     if (automaton != null) {
       return automaton.isFoundIn(bytes);
@@ -157,11 +169,12 @@ public final class Regex {
     if (pattern != null) {
       return pattern.matcher(stoppable(text)).find();
     }
-    if (starts == null) {
-      return backtracker.get().isFoundIn(text);
-    }
+    return starts == null ? backtracker.get().isFoundIn(text) : beginsAt(starts, bytes, text);
+  }
+
+  private boolean beginsAt(LiteralSearch literals, Slice bytes, String text) {
     IntPredicate startsMatch = backtracker.get().starts(text);
-    return starts.anyPlace(
+    return literals.anyPlace(
         bytes,
         () -> {
           Place place = new Place(text, bytes);
