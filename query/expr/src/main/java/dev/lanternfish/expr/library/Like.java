@@ -1,5 +1,8 @@
 package dev.lanternfish.expr.library;
 
+import java.util.stream.Stream;
+import com.google.common.base.Splitter;
+import com.google.common.base.CharMatcher;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.primitives.Bytes;
@@ -29,6 +32,10 @@ import org.jspecify.annotations.Nullable;
 /** LIKE and ILIKE, matched on UTF-8 bytes without backtracking past a {@code %}. */
 final class Like {
   private static final int ANY_CHARACTER = 256;
+
+  /** The lower cases of characters beyond ASCII. They include those of İ and the Kelvin sign. */
+  private static final CharMatcher FOLDED_FROM_AFAR =
+      CharMatcher.ascii().negate().or(CharMatcher.anyOf("ik")).precomputed();
 
   /**
    * What lies between the {@code %} signs. The first is anchored at the start, and the last at the
@@ -178,10 +185,10 @@ final class Like {
             .skip(1)
             .map(Segment::literal)
             .filter(Objects::nonNull)
+            .flatMap(each -> ignoreCase ? asciiParts(each) : Stream.of(each))
             .max(Comparator.comparingInt(Slice::length))
             .orElse(Slices.EMPTY_SLICE);
-    if (ignoreCase
-        || literal.length() == 0
+    if (literal.length() == 0
         || !Arrays.equals(texts.starts(), 1, rows, texts.ends(), 0, rows - 1)) {
       return _ -> true;
     }
@@ -193,12 +200,21 @@ final class Like {
       @Override
       public boolean test(int row) {
         if (found < texts.starts()[row]) {
-          int next = ByteSearch.indexOf(all, literal, texts.starts()[row]);
+          int start = texts.starts()[row];
+          int next =
+              ignoreCase
+                  ? ByteSearch.indexOfIgnoringCase(all, literal, start)
+                  : ByteSearch.indexOf(all, literal, start);
           found = next < 0 ? Integer.MAX_VALUE : next;
         }
         return found < texts.ends()[row];
       }
     };
+  }
+
+  /** The parts of a folded literal that only ASCII matches. */
+  private static Stream<Slice> asciiParts(Slice literal) {
+    return Splitter.on(FOLDED_FROM_AFAR).splitToStream(literal.toStringUtf8()).map(Slices::utf8Slice);
   }
 
   private Slice fold(Slice text) {

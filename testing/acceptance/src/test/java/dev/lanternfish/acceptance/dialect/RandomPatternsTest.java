@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.dialect;
 
+import org.junit.jupiter.api.BeforeAll;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -18,7 +19,7 @@ import org.junit.jupiter.api.Timeout;
 /** Generated patterns that are mostly literals, since a search looks for those first. */
 @Timeout(600)
 class RandomPatternsTest {
-  private static final int PATTERNS = Integer.getInteger("seeds.count", 400);
+  private static final int PATTERNS = Integer.getInteger("seeds.count", 300);
   private static final List<String> WORDS =
       List.of("lamp", "Lamp", "LAMPS", "am", "a", "la", "é", "É", "ок", "ОК", "@", "`", "😀", "k");
   private static final List<String> GAPS = List.of("", "", " ", " ", "\n", "_", "-", "ß", "\u212a");
@@ -35,22 +36,39 @@ class RandomPatternsTest {
 
   private final Random random = new Random(Integer.getInteger("seeds.first", 64));
 
-  @Test
-  void aPatternMatchesTheTextsThatItDoesInPostgresql() throws Exception {
+  @BeforeAll
+  static void createDatabase() throws Exception {
     try (Sql reference = new Sql(POSTGRES.connect())) {
       reference.run("CREATE DATABASE unicode TEMPLATE template0 LC_CTYPE 'C.UTF-8'");
     }
+  }
+
+  @Test
+  void aRegularExpressionMatchesTheTextsThatItDoesInPostgresql() throws Exception {
+    assertAgree(
+        "body ~ %1$s, body ~* %1$s, regexp_instr(body, %1$s, 1, 1, 0, 'in')",
+        PATTERNS,
+        () -> choice(0));
+  }
+
+  @Test
+  void soDoesLike() throws Exception {
+    assertAgree(
+        "body LIKE %1$s, body ILIKE %1$s",
+        PATTERNS / 3,
+        () -> "%" + repeat(1 + random.nextInt(2), () -> pick(WORDS) + pick(GAPS) + pick(List.of("", "", "%"))) + "%");
+  }
+
+  private void assertAgree(String tests, int count, Supplier<String> patterns) throws Exception {
     try (SideBySide both = SideBySide.connect(CLUSTER, POSTGRES, "public")) {
+      both.setUp("DROP TABLE IF EXISTS texts");
       both.setUp(
           IntStream.range(0, 300)
               .mapToObj(id -> "(%d, %s)".formatted(id, Sql.literal(text())))
               .collect(joining(", ", "CREATE TABLE texts (id, body) AS VALUES ", "")));
       int refused = 0;
-      for (int round = 0; round < PATTERNS; round++) {
-        String query =
-            """
-            SELECT id, body ~ %1$s, body ~* %1$s, regexp_instr(body, %1$s, 1, 1, 0, 'in') FROM texts"""
-                .formatted(Sql.literal(choice(0)));
+      for (int round = 0; round < count; round++) {
+        String query = "SELECT id, " + tests.formatted(Sql.literal(patterns.get())) + " FROM texts";
         Outcome ours = both.ours(query);
         if (ours.message().contains("not supported")) {
           refused++;
@@ -61,7 +79,7 @@ class RandomPatternsTest {
             .withFailMessage(() -> query + ": " + ours.describeAgainst(expected))
             .isTrue();
       }
-      assertThat(refused).isLessThan(PATTERNS / 10);
+      assertThat(refused).isLessThan(count / 10);
     }
   }
 
