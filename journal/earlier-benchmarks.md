@@ -388,7 +388,7 @@ These are from one run with 2 workers, on 8 cores of a busy machine.
 
 ## 20 million tickets, query by query
 
-On eight cores, by [this method](../docs/internals/sql-benchmarks.md).
+On eight cores of a fresh worker, in one run of [`bench sql`](../docs/internals/sql-benchmarks.md) at 37d0fe9f. The scans took 1.23 times DuckDB's time. At ab418f1, TPC-H at scale 10 took 1.61 to 1.80 times its time, and at 771d52c7 scale 4 took 2.14 to 2.20.
 
 | Query | What it does | Lanternfish, ms | DuckDB, ms |
 |---|---|---|---|

@@ -25,6 +25,8 @@ Without ranges, a join could hold its large side ([Z3384](bugs/fixed/Z3384-reade
 | Use the ranges only for some conditions | Any use of a hidden bound can be found by halving. Not built |
 | **Count first, and plan again** | Chosen. `CountedViews` runs `count(*)` under a LIMIT on the view with the reader's own conditions. The reader could run that query, so whatever the plan then shows, they could have known |
 
+A reader's join of 3 rows to 1.5 million went from 3.4 to 0.4 s by equality, where the owner's takes 0.2. By `starts_with` it went from 6.9 to 1.8 s, where the owner's takes 1.2. Each is the last of three runs on a busy machine.
+
 A count costs a scan, so it is made only while no side of a join is known to be small: up to 100,000 rows, and then up to 5 million.
 Only the outermost views are counted. None is if a view has a subquery in its select list, since that stands above the barrier and may read what the reader may not.
 Nor is a view that groups, sorts, calls a model or joins two large tables, since its count would cost as much as the view. Such joins still go by blind estimates.

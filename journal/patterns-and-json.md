@@ -24,3 +24,17 @@ average quadratic. Frames of 256 rows or more now combine partial sums, so their
 
 `read_csv` and `read_json` were profiled and left alone. A quarter of the time goes to decoding UTF-8 and encoding it
 again, and the rest is spread thin. The gap needs a reader on bytes that can split one file among workers. [Everyday speed](everyday-speed.md) goes on from here.
+
+## Literals first
+
+`~* '\ylamp\y'` took twenty times as long as `ILIKE`. RE2 knows only ASCII words, so a text with any other letter went to the backtracker, which tried its lookarounds at every position.
+`Literals` now finds the fixed texts of which every match holds one, and those with which every match starts. These are CPU seconds for 1.5 million tickets, over a third of which hold "lamp", in the last of three or four runs on a busy machine.
+
+| Pattern | Before | Texts without a literal are skipped, and the backtracker starts only at one | And whole words always go that way |
+|---|--:|--:|--:|
+| `~* '\ylamp\y'` | 68.3 | 6.3 | 2.6 |
+| `~* '\mthe\M'` | 6.8 | 2.3 | |
+| `~* '(refund\|chargeback\|lawyer)'` | 3.2 | 1.3 | |
+
+We had expected the automaton to be the quick way for ASCII texts, but the last column shows that it is slow at words' edges too.
+`ILIKE` took 3.0 s, and now uses the same search before it folds a text. That leaves out `i` and `k`, which are also the lower cases of İ and the Kelvin sign. `RandomPatternsTest` compares both with PostgreSQL.

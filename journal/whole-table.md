@@ -78,3 +78,44 @@ Three more were built and removed. The profile above still had the last.
 
 What is left is thin: no step has over 8% of the thread. An open call is about 30 objects, which are out of the cache when its reply comes. Each young collection copies about 75 MB, in a pause of 50 to 90 ms.
 The target of 36 s needs several calls threads in a worker, and arrays in place of those objects.
+
+## What is serial, and what grows
+
+Two billion rows make 20,000 pieces. Reading the coordinator's code for that size showed four things. None of the changes has been timed at that size.
+
+| Found | Change |
+|---|---|
+| Every 15th record of pieces wrote all earlier pieces again | Only the newest segments are merged. In `ReuseTest`, 3,000 records write under 12 times the log's size |
+| Each look at the progress added up all finished pieces, under the lock that deals splits | The sum is kept as pieces finish |
+| Eight workers read the sample, whatever the table's size | One for each 10 million rows. The [store's gate](sharing-the-store.md) now does what that limit was for |
+| The job wrote its whole result again, since 100,000 short rows make a tiny file | Such files are left to the automatic merges. In single runs of 6 and 5 million rows on a busy machine, the commit came 4.4 s after the last call, and then 0.8 s |
+
+**The sample and the learning still come before the pass.** This is the second of those runs, on new JVMs whose eight cores also ran tests. So only the proportions mean anything.
+
+| Step | Seconds |
+|---|--:|
+| Counting the rows | 1.8 |
+| Drawing the sample | 5.4 |
+| Until the first request | 5.0 |
+| Asking, of which about 2 s are the trial of packing | 7.4 |
+| The last 23 requests, beside the training | 2.3 |
+| The rest of the training, calibrating and storing | 1.8 |
+
+Compilers had 42% of a worker's samples meanwhile. The steps do not grow with the table, apart from the scans, so they matter to 40 million rows and not to 2 billion.
+
+| Way to overlap them | Why it was not built |
+|---|---|
+| Start the pass while learning | Every row that it reached would be paid for. Reading ahead alone gains one piece a worker |
+| Calibrate without the stragglers | Slow answers may be the hard ones, so the test would no longer be exact |
+| Ask about a pilot while the sample is drawn | It would hide the trial and some compiling. But a statement runs one plan at a time, and its cancel and progress rely on that |
+
+**The proxy** was 9% of the workers' samples in the main pass, and spooling about 3%. Its time is in three even parts: hashing, dropping repeated slots, and the weights' cache misses.
+For 500 bytes of prose and random weights, these are microseconds in the best of 101 alternating rounds:
+
+| | Features | With the scores |
+|---|--:|--:|
+| As it is | 3.8 | 6.5 |
+| Hashing with no branch, then dropping repeats in a pass of its own | 3.2 | 5.4 |
+| The same, masking repeats while scoring | | 5.6 |
+
+That is under 2% of the job, and would change the order of a text's slots, so it was left out. A real gain needs fewer features, and so a new kind of proxy.

@@ -1,10 +1,9 @@
 package dev.lanternfish.expr.library;
 
-import java.util.stream.Stream;
-import com.google.common.base.Splitter;
-import com.google.common.base.CharMatcher;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.CharMatcher;
+import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
 import dev.lanternfish.core.CancellationCheck;
@@ -27,6 +26,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** LIKE and ILIKE, matched on UTF-8 bytes without backtracking past a {@code %}. */
@@ -214,7 +214,9 @@ final class Like {
 
   /** The parts of a folded literal that only ASCII matches. */
   private static Stream<Slice> asciiParts(Slice literal) {
-    return Splitter.on(FOLDED_FROM_AFAR).splitToStream(literal.toStringUtf8()).map(Slices::utf8Slice);
+    return Splitter.on(FOLDED_FROM_AFAR)
+        .splitToStream(literal.toStringUtf8())
+        .map(Slices::utf8Slice);
   }
 
   private Slice fold(Slice text) {

@@ -69,7 +69,9 @@ public final class Regex {
   private final @Nullable LiteralSearch required;
   private final @Nullable LiteralSearch starts;
 
-  /** Whether it is only some literals between edges of words, which the other engines find slowly. */
+  /**
+   * Whether it is only some literals between edges of words, which the other engines find slowly.
+   */
   private final boolean wholeWords;
 
   private final @Nullable Pattern linear;
@@ -110,7 +112,9 @@ public final class Regex {
     starts = LiteralSearch.of(literals.starts(), options.ignoresCase()).orElse(null);
     String written = parsed.whole().linear();
     wholeWords =
-        literals.whole() && parsed.hasWordEdges() && CharMatcher.is('|').countIn(written) < FEW_CHOICES;
+        literals.whole()
+            && parsed.hasWordEdges()
+            && CharMatcher.is('|').countIn(written) < FEW_CHOICES;
     String forAscii = CharacterClasses.writtenOut(written, Ascii.MAX);
     int preference = prefersShortest() ? 0 : Pattern.LONGEST_MATCH;
     linear = parsed.needsBacktracking() ? null : compile(forAscii, preference);

@@ -1,6 +1,5 @@
 package dev.lanternfish.acceptance.dialect;
 
-import org.junit.jupiter.api.BeforeAll;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -13,6 +12,7 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -47,8 +47,7 @@ class RandomPatternsTest {
   void aRegularExpressionMatchesTheTextsThatItDoesInPostgresql() throws Exception {
     assertAgree(
         "body ~ %1$s, body ~* %1$s, regexp_instr(body, %1$s, 1, 1, 0, 'in')",
-        PATTERNS,
-        () -> choice(0));
+        PATTERNS, () -> choice(0));
   }
 
   @Test
@@ -56,7 +55,12 @@ class RandomPatternsTest {
     assertAgree(
         "body LIKE %1$s, body ILIKE %1$s",
         PATTERNS / 3,
-        () -> "%" + repeat(1 + random.nextInt(2), () -> pick(WORDS) + pick(GAPS) + pick(List.of("", "", "%"))) + "%");
+        () ->
+            "%"
+                + repeat(
+                    1 + random.nextInt(2),
+                    () -> pick(WORDS) + pick(GAPS) + pick(List.of("", "", "%")))
+                + "%");
   }
 
   private void assertAgree(String tests, int count, Supplier<String> patterns) throws Exception {
