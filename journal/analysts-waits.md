@@ -41,6 +41,10 @@ The first row is too high, since an answer that awaits its replica looks unsent.
 **The voucher for a lease** is the number of statements that had ended when the coordinator sent the calls. A holder whose renewals have covered all ends up to that number will hear of this one's.
 The simulation refuted my first version: an answer to a subscription that had since been dropped passed for knowledge of all earlier ends. A settlement can also overtake the calls, so an owner refuses an advance for 5 s after one.
 
+## A stopping worker
+It always drained for its full 25 s. Its piece waited for the one call in a hundred that takes 10 to 60 s, and an owner hedges a job's calls only once it has nothing else to send.
+After 2 s, such a worker now marks its open calls as urgent. In `StoppingAskerTest` its 1,000 calls then end within 8 s, for at most 30 hedges, and otherwise do not.
+
 ## What stands in the way
 - **A query of 100 calls still visits nearly every owner,** and waits for the slowest to send, to replicate and to settle. One buyer would have to claim each key from its owner, or two queries would pay for one text.
 - **The coordinator's profile is flat.** With 12 owners, the largest parts besides the JIT were the store's client at 11%, planning at 6%, binding at 5% and owners' reports at 6%.

@@ -278,6 +278,11 @@ public final class CallService implements ModelCalls, AutoCloseable {
     path.ledgers.reportTo(daily);
   }
 
+  /** Has the stragglers among this node's own calls hedged from now on, since it is draining. */
+  public void hurry() {
+    path.router.hurry();
+  }
+
   /**
    * Completes once this node, which is draining, has passed on the answers to its open requests,
    * and no statement's table of outcomes depends on it.

@@ -254,6 +254,7 @@ public final class Node implements AutoCloseable {
   }
 
   private CompletableFuture<Void> drainWorker() {
+    calls.hurry();
     return CompletableFuture.allOf(cluster.drain(), tasks.drain())
         .thenCompose(
             _ ->

@@ -284,6 +284,16 @@ final class Lane implements PendingCall.Place {
     return sent.values().stream().anyMatch(call -> !client.belongs(call, this));
   }
 
+  /** Has its open calls hedged once they straggle, whatever else their owner has to send. */
+  void hedgeAll() {
+    for (PendingCall call : sent.values()) {
+      if (!call.urgent) {
+        call.urgent = true;
+        hedge(call);
+      }
+    }
+  }
+
   /** The calls that its worker has. */
   List<PendingCall> sent() {
     return sent.values();

@@ -36,6 +36,10 @@ final class OwnerLinks {
   private static final Logger LOG = LoggerFactory.getLogger(OwnerLinks.class);
   private static final Duration CHECK_EVERY = Duration.ofMillis(500);
   private static final Duration BEAT_EVERY = Duration.ofMillis(100);
+
+  /** By then a stopping node has had most of its answers, and few calls need a frame. */
+  private static final Duration HURRY_AFTER = Duration.ofSeconds(2);
+
   private static final Method<String, Void> HELLO =
       new Method<>("calls.hello", String.class, Void.class, CHECK_EVERY);
 
@@ -183,6 +187,16 @@ final class OwnerLinks {
       routes.avoid(owner);
     }
     lanes.forEach(lane -> lane.client.lost(lane));
+  }
+
+  /** See {@link Router#hurry}. */
+  void hurry() {
+    loop.schedule(this::hedgeAll, HURRY_AFTER.toNanos());
+  }
+
+  private void hedgeAll() {
+    links.values().forEach(link -> link.lanes().forEach(Lane::hedgeAll));
+    loop.schedule(this::hedgeAll, CHECK_EVERY.toNanos());
   }
 
   private void check() {

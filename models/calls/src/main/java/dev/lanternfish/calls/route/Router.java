@@ -43,6 +43,14 @@ public final class Router {
     return new TaskCaller(services, statement, epoch, spool);
   }
 
+  /**
+   * For a node that is stopping. An owner hedges a job's stragglers only when it has nothing else
+   * to send, so this node's tasks would wait for them for as long as it may drain. Any thread.
+   */
+  public void hurry() {
+    services.loop().execute(services.owners()::hurry);
+  }
+
   /** Has a worker pinged for a while. Any thread. */
   public void watch(Peer worker) {
     services.loop().execute(() -> services.owners().watch(worker));
