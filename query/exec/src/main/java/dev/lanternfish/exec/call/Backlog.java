@@ -33,6 +33,9 @@ final class Backlog {
   private static final double FEW_LOOK_UPS = 2048;
   private static final double MOST_LOOK_UPS = 8192;
 
+  /** An operator of a job that is far below its even share keeps so many seconds of its asks. */
+  private static final double LONGEST_QUEUE_SECONDS = 3;
+
   /** With more than this of a second's requests unsent, it is the quota that holds them back. */
   private static final double LONG_QUEUE_SECONDS = 0.4;
 
@@ -65,6 +68,7 @@ final class Backlog {
   private final List<CallSite> sites;
   private final int fewest;
   private final boolean fuses;
+  private final boolean ofJob;
 
   /** The asks of a second, if it had its even share of the quota. */
   private final double evenShare;
@@ -96,7 +100,9 @@ final class Backlog {
   /**
    * @param rowsPerSecond this operator's even share of the quota
    */
-  Backlog(ModelCaller caller, List<CallSite> sites, double rowsPerSecond, int fewest) {
+  Backlog(
+      ModelCaller caller, List<CallSite> sites, double rowsPerSecond, int fewest, boolean ofJob) {
+    this.ofJob = ofJob;
     this.caller = caller;
     this.sites = sites;
     int company = sites.stream().mapToInt(CallSite::company).max().orElse(0);
@@ -201,8 +207,19 @@ final class Backlog {
   }
 
   private long target() {
-    long usual = Math.max(fewest, (long) (recentlyPaid + lookUps()));
+    long usual = Math.max(fewest, (long) (queueSeconds() * (recentlyPaid + lookUps())));
     return usual + Math.min(overflow, MOST_TARGETS_IN_OVERFLOW * Math.max(usual, (long) evenShare));
+  }
+
+  /**
+   * Operators get the quota by the lengths of their queues. If each kept just its own last second,
+   * nothing would even out their rates: some would come to a stop, and be left with all their rows
+   * when the others end. See journal/a-jobs-end.md.
+   */
+  private double queueSeconds() {
+    return ofJob
+        ? Math.clamp(Math.sqrt(evenShare / Math.max(1, recentlyPaid)), 1, LONGEST_QUEUE_SECONDS)
+        : 1;
   }
 
   private double lookUps() {

@@ -27,14 +27,15 @@ final class Backlogs {
   /**
    * @param tasks how many share the quota
    */
-  Backlogs(ModelCall node, ModelCaller caller, int tasks, int subBatch) {
+  Backlogs(ModelCall node, ModelCaller caller, int tasks, int subBatch, boolean ofJob) {
     Map<Set<String>, List<Ask>> byPool =
         node.asks().stream()
             .collect(
                 Collectors.groupingBy(ask -> Set.copyOf(ask.site().model().pool().gatewayNames())));
     for (List<Ask> asks : byPool.values()) {
       List<CallSite> sites = asks.stream().map(Ask::site).distinct().toList();
-      Backlog backlog = new Backlog(caller, sites, QuotaRate.rowsPerSecond(asks) / tasks, subBatch);
+      Backlog backlog =
+          new Backlog(caller, sites, QuotaRate.rowsPerSecond(asks) / tasks, subBatch, ofJob);
       all.add(backlog);
       sites.forEach(site -> bySite.put(site.id(), backlog));
       if (node.steps().size() > 1 || asks.stream().anyMatch(ask -> ask.guard() == null)) {

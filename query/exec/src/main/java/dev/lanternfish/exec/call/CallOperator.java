@@ -135,7 +135,13 @@ final class CallOperator implements Operator {
     caller = environment.callers().get();
     spool = new Spool(context.task().spillDirectory());
     disk = context.task().memory().newDiskBuffer(context.task().spillDirectory());
-    backlogs = new Backlogs(node, caller, environment.tasks() * drivers, settings.subBatch());
+    backlogs =
+        new Backlogs(
+            node,
+            caller,
+            environment.tasks() * drivers,
+            settings.subBatch(),
+            context.statement().workload().job());
     asker =
         new Asker(
             caller,

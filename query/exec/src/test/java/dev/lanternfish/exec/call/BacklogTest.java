@@ -12,6 +12,8 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * One operator and its owners, in turns of 50 ms on a simulated clock. No paid answer ever comes.
@@ -66,9 +68,9 @@ class BacklogTest {
       };
 
   /** It expects an eightieth of the quota. */
-  private final Backlog backlog = new Backlog(owners, List.of(SITE), 200, 16);
+  private Backlog backlog = new Backlog(owners, List.of(SITE), 200, 16, false);
 
-  private final CallPages<WaitingRow> pages = backlog.open(SITE, new Inbox().listener(0));
+  private CallPages<WaitingRow> pages = backlog.open(SITE, new Inbox().listener(0));
   private final WaitingRow row = new WaitingRow(0);
   private long now;
 
@@ -125,6 +127,15 @@ class BacklogTest {
     stuck = 500;
     run(10, 1000, false);
     assertThat(run(1, 1000, false)).isEqualTo(1000);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"8000, 1", "4000, 1", "1000, 2", "200, 3"})
+  void anOperatorOfAJobThatIsBelowItsShareKeepsALongerQueue(int perSecond, double seconds) {
+    backlog = new Backlog(owners, List.of(SITE), 4000, 16, true);
+    pages = backlog.open(SITE, new Inbox().listener(0));
+    run(30, perSecond, false);
+    assertThat((double) queue.size() / perSecond).isBetween(0.9 * seconds, 1.1 * seconds);
   }
 
   private long secondInWhich300GetStuck() {

@@ -46,7 +46,7 @@ class EmbeddingBacklogTest {
                   case "unsent" -> unsent;
                   default -> 0L;
                 });
-    Backlog backlog = new Backlog(caller, List.of(site), 0, SUB_BATCH);
+    Backlog backlog = new Backlog(caller, List.of(site), 0, SUB_BATCH, false);
 
     var pages = backlog.open(site, null);
     long request = 0;
