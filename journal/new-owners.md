@@ -18,3 +18,32 @@ Two more costs depended on the job's pace, and went with it:
 - A cluster that started with eight segments or more merged them at once, and so read them again while its owners did. Merges now wait for the first new answer, unless the segments are over 32 or ten minutes old.
 
 In `S3TrafficTest`, one owner and three now both read 0.9 MB. Owners with other shards than the buyers had still read through the gaps, and so most of a small segment, but once.
+
+## Thirty nights
+
+The policy leaves 1.19 billion answers in 69 runs, 78 GB in all. One owner of 34 shards needs 160 MB of their index. We wrote those runs as sparse files, with only that owner's pages, and served them over HTTP 15 ms away.
+One process on two cores then opened them with the real `Runs` and S3 client. It looked up 2,000 new texts and 200 stored ones at once, as a job does, beside a small look-up every 100 ms. That leaves out the nodes, the segments and a network.
+These are two processes for each column, on a shared machine, with five fresh caches in each.
+
+| | blocks of 256 KB | blocks of 1 MB that end with their shard |
+|---|---|---|
+| Requests; megabytes | 971 to 990; 238 to 241 | 547 to 552; 221 |
+| The job's wait, the first time in a process | 2.6, 2.1 s | 1.6, 1.9 s |
+| The same, the last two times | 0.6 to 0.7 s | 0.5 to 0.8 s |
+| The longest small look-up | 1.0 s | 0.8 s |
+
+The time is the two cores', and a client that is not yet compiled spends most of it by request. With a test run on the same cores, the job waited 3 to 5 s, with either size.
+We had expected the directories to matter, since an owner reads them whole. They are 40 MB of the 221, so a new layout of runs was not worth it.
+
+`bench answers --millions 40 --round-trip-millis 15` has the whole path: a worker with a new JVM and an empty disk, and MinIO, on four idle cores together. In three runs, one stored text took 0.5 s, and **3,000 took 4.6 to 4.9 s**, against a target of 3.
+With no other answers stored they take 0.8 to 1.1 s. Each of the 3,000 lies in a page of its own, so that is as many requests. The next step would be a client that costs less for each.
+
+That merge of 40 million took 28 to 29 s, so the largest one, of 8 GB, would keep a core or more busy for about 90 s. A job at the target's rate also calls for a merge of a million answers every 16 s.
+Merges therefore go to workers that buy no answers, if there are any. What that gains was not measured.
+
+## Outcomes
+
+On 108 machines, a coordinator of 12 GB ran out of memory with over 230,000 reads of outcomes open, while a statement made 200,000 vectors. We have no dump, so the cause is from reading the code.
+A home read each outcome with a request of its own, without a bound. After 3 s of a slow store it sent each again, through the coordinator, and left the first open.
+
+A home now has eight requests open at most, and the reads that wait share one with their neighbours. In `RangeReadsTest`, 20,000 vectors take under 160. A coordinator serves 128 at a time, and refuses the rest, which are tried again.

@@ -22,3 +22,11 @@ so each commit must write one of those keys, and none can. A listing cannot stan
 This is reasoned, and was not tried. [Reads through the leader](../commits-through-the-leader.md) are fewer, but under load one is nearly always open.
 
 A commit that waited 150 s, and not 60, would pass the test and spare the errors. It would not shorten the stop, and would keep every statement that long on a store that is really gone.
+
+**MinIO has no setting for it.** Both the sweep's period and the age of a lock are constants of one minute, in its `cmd/lock-rest-server.go`. A forced unlock goes by a key and not by a holder, so it could remove a live writer's lock, on which put-if-absent rests.
+
+**One design would escape it in one round trip.** A lock belongs to the node that serves the request. With four copies of each key, each reached through another node, a death locks one copy, and Fast Paxos goes on with three.
+That needs an address for each node, four times the requests, and a new log. It was not built. Short of that, only the node that serves the leading coordinator matters much, so coordinators that keep to one node of sixteen meet this in fewer deaths than those behind a balancer.
+
+**What was mended.** `bench faults --network --minio --seed 502384` stopped commits for 86 s after its restart of the store's node. When that ended, twelve commits that had waited lost one race and failed with 40001, "other commits kept coming first".
+A commit whose time is up now gets eight more tries.

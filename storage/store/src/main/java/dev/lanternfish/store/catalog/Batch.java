@@ -24,6 +24,9 @@ final class Batch implements Proposer {
   private static final int MOST_UPDATES = 64;
   private static final int MOST_ADDITIONS = 512;
 
+  /** Its time may have gone on a store that stood still, after which all coordinators race. */
+  private static final int MOST_LATE_TRIES = 8;
+
   /** One caller's commit. */
   static final class Member {
     private final Function<CatalogSnapshot, Change> update;
@@ -78,6 +81,7 @@ final class Batch implements Proposer {
   private final Supplier<CatalogSnapshot> cached;
   private final BooleanSupplier hasLeader;
   private final List<Member> members = new ArrayList<>();
+  private int lateTries;
   private boolean sealed;
   private volatile boolean ended;
 
@@ -148,7 +152,7 @@ final class Batch implements Proposer {
 
   @Override
   public boolean hear(Verdict verdict) {
-    if (verdict instanceof Again && !patience.isSpent()) {
+    if (verdict instanceof Again && (!patience.isSpent() || lateTries++ < MOST_LATE_TRIES)) {
       forgetRefusals();
       return !hasLeader.getAsBoolean();
     }

@@ -113,6 +113,18 @@ class CatalogTest {
   }
 
   @Test
+  void aCommitThatTheStoreHeldUpForLongOutlastsALostRace() {
+    faults.add(
+        put -> {
+          now += Duration.ofSeconds(90).toNanos();
+          new Catalog(store).commit(CatalogTest::increment);
+          return put.getAsBoolean();
+        });
+    catalog.commit(CatalogTest::increment);
+    assertThat(storedCount()).isEqualTo(2);
+  }
+
+  @Test
   void anUnknownOutcomeIsReportedAndSettledByTheNextRead() {
     List<BooleanSupplier> delayed = new ArrayList<>();
     faults.addAll(Collections.<Fault>nCopies(1_000, put -> delayed.add(put) && timeOut()));
