@@ -28,6 +28,19 @@ The first wording was "each job that it names has committed since its own last r
 A step that names both a job and that job's follower can still starve, if the first never rests. Holding a tick until the whole graph has ended, as
 Snowflake does, would cure that, but one stuck export would then stop the loads.
 
+Measured once, on a local store with two coordinators and a worker on six shared cores, with 991 schedules, from one run's `ended_at` to the next one's `submitted_at`:
+
+| graph | median | longest |
+|---|---|---|
+| a chain of 40 steps | 0.07 s | 0.08 s |
+| 950 steps after one job | 10.2 s | 20.2 s |
+
+So the target of 2 s is missed once about 100 steps of one user are due together. Each start plans its statement, stores a bookmark and commits, four at a time for a user,
+while the runs that have started use the same cores. That was not profiled.
+
+An independent tester (a model) found that `RUN JOB` on one side of a diamond leaves the last step as it was, without a word. Counting the other side's old commit would break the rule
+that a step has news from each job, so it warns instead.
+
 ## Notices
 
 A notice enters the catalog in the commit that it tells of, and leaves once a receiver has answered 2xx. Its id is a hash of the run and the event, so two leaders
@@ -35,6 +48,8 @@ make the same one. No commit marks `late` or `stuck`, so the leader looks for th
 reason to be stuck. A run's commit checks its own deadline once more, for the case that no leader saw it pass.
 
 A schedule that fails each minute would add 10,000 notices in a week's outage of its receiver, and 1,000 such would fill the catalog. So a notifier keeps 1,000.
+
+At first each notice needed its owner's `USAGE`. The same tester showed that this silenced the failures that follow `REASSIGN OWNED`, so a job that was handed on keeps its notifiers.
 
 ## Quarantine
 
@@ -59,3 +74,4 @@ coordinator overtake it, and sometimes crashes it. Each start in the log is comp
 
 `QuarantineTest` cuts files off and flips their bits, in each format and packing, and expects a quarantine exactly when a plain read of that file fails. It found that
 the xz decoder reports damage from `available()`, which had passed for a fault of the node.
+Of 148 runs over variants of a CSV and two JSON files, as people and spreadsheets save them, 119 loaded alike with and without the option, 18 failed alike, and 11 that fail without it were quarantined.

@@ -275,6 +275,18 @@ class QuarantineTest {
   }
 
   @Test
+  void anErrorPageInPlaceOfACsvFileIsQuarantined() throws IOException {
+    arrive("a", "<html><body>502 Bad Gateway</body></html>\n");
+    arrive("b", "<!DOCTYPE html>\n<title>Sign in</title>\n");
+    arrive("c", "<?xml version=\"1.0\"?>\n<Error><Code>AccessDenied</Code></Error>");
+    arrive("d", "id,body\n1,<html>\n");
+    load("csv");
+    assertThat(states())
+        .isEqualTo(
+            Map.of("a", "quarantined", "b", "quarantined", "c", "quarantined", "d", "loaded"));
+  }
+
+  @Test
   void otherOptionsTryAFileAgain() throws IOException {
     arrive("a", text("csv", LongStream.of(1)).getBytes(ISO_8859_1));
     load("csv");

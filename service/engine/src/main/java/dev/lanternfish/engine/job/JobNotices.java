@@ -10,6 +10,7 @@ import dev.lanternfish.engine.activity.Failure;
 import dev.lanternfish.engine.notify.Notification;
 import dev.lanternfish.engine.notify.Notification.Event;
 import dev.lanternfish.engine.query.FileSources;
+import dev.lanternfish.engine.query.ResolvedNames;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
@@ -138,12 +139,23 @@ public final class JobNotices {
     return notifications(catalog, run, alarm.event, null, alarm.occasion);
   }
 
-  /** One for each notifier that the run's owner may still use. */
+  /**
+   * One for each notifier that the run's owner may still use. An heir did not choose them, and is
+   * likely to fail for want of other grants, so a job that was handed on keeps them all.
+   */
   private static List<Notification> notifications(
       CatalogView catalog, JobEntry run, Event event, @Nullable SqlState state, String occasion) {
+    boolean handedOn =
+        catalog
+            .get(JobDefinition.KEYSPACE, run.name())
+            .map(JobDefinition::meanings)
+            .map(ResolvedNames::author)
+            .isPresent();
     return notifiersOf(catalog, run.name()).stream()
         .flatMap(name -> catalog.get(NotifierEntry.KEYSPACE, name).stream())
-        .filter(notifier -> notifier.isUsableBy(Principal.evenIfDropped(catalog, run.user())))
+        .filter(
+            notifier ->
+                handedOn || notifier.isUsableBy(Principal.evenIfDropped(catalog, run.user())))
         .map(to -> Notification.of(to.name(), run.name(), run.queryId(), event, state, occasion))
         .toList();
   }

@@ -96,6 +96,24 @@ final class Pipeline {
     return isRunning(name) || isReady(name);
   }
 
+  /** The steps below one that a run of it would not lead to, if no other job were started. */
+  List<String> leftOutBelow(String name) {
+    List<String> lower = below(name).toList();
+    Map<String, Boolean> commits = new HashMap<>(Map.of(name, true));
+    Iterable<String> upperFirst =
+        Traverser.<String>forGraph(job -> step(job).follows()).depthFirstPostOrder(lower);
+    for (String job : upperFirst) {
+      boolean follows =
+          step(job).after() instanceof Upstream after
+              && !after.paused()
+              && after.jobs().stream()
+                  .allMatch(
+                      up -> commits.getOrDefault(up, false) || after.hasNewCommit(up, catalog));
+      commits.putIfAbsent(job, follows || isRunning(job));
+    }
+    return lower.stream().filter(job -> !commits.getOrDefault(job, false)).sorted().toList();
+  }
+
   /** A failed or cancelled run above a step, which has stopped since the step last began. */
   Optional<JobEntry> stoppedAbove(String name) {
     Instant began = latestRun(name).map(JobEntry::submitted).orElse(Instant.MIN);

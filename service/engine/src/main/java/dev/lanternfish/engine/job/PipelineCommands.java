@@ -29,6 +29,7 @@ record PipelineCommands(StatementScope scope, Jobs jobs, Consumer<Edit> commit) 
     try (var trial = new JobTrial(scope.services())) {
       Schedule schedule = runnable(trial.transaction().catalog(), name, principal);
       jobs.requireRoom();
+      List<String> leftOut = new Pipeline(trial.transaction().catalog()).leftOutBelow(name);
       Instant now = Instant.now();
       var next =
           new ScheduledRun(
@@ -53,6 +54,14 @@ record PipelineCommands(StatementScope scope, Jobs jobs, Consumer<Edit> commit) 
         scope
             .caller()
             .notice(Notice.warning(failure.state(), "the run has failed: " + failure.message()));
+      } else if (!leftOut.isEmpty()) {
+        scope
+            .caller()
+            .notice(
+                Notice.warning(
+                    SqlState.WARNING,
+                    "these steps will not follow, since they are paused or also wait for other jobs: "
+                        + String.join(", ", leftOut)));
       }
     }
   }
@@ -95,12 +104,12 @@ record PipelineCommands(StatementScope scope, Jobs jobs, Consumer<Edit> commit) 
             if (deadline != null || alter.dropsDeadline()) {
               template = template.dueIn(deadline);
             }
-            if (alter.notifiers() instanceof List<String> notifiers) {
+            List<String> notifiers = requireNonNullElse(alter.notifiers(), schedule.notifiers());
+            // With a new statement, a job that was handed on becomes its heir's own.
+            if (alter.notifiers() != null || replacement != null) {
               JobNotices.requireUsable(catalog, schedule.user(), notifiers);
             }
-            schedule =
-                schedule.altered(
-                    template, requireNonNullElse(alter.notifiers(), schedule.notifiers()));
+            schedule = schedule.altered(template, notifiers);
             if (alter.trigger() instanceof JobStatement.Trigger trigger) {
               ScheduleCommands.requireFollowable(catalog, schedule, trigger);
               schedule = schedule.startedBy(trigger, catalog, Instant.now());

@@ -93,7 +93,13 @@ public final class FileSources {
       if (target == null) {
         throw new SqlException(
             SqlState.UNDEFINED_FILE,
-            "no file with rows matches \"" + path + "\", so the new table's columns are unknown");
+            "no file with rows matches \""
+                + path
+                + "\", so the new table's columns are unknown"
+                + quarantined(pins).stream()
+                    .findFirst()
+                    .map(file -> "; " + file.error())
+                    .orElse(""));
       }
       columns = target.columns();
     }

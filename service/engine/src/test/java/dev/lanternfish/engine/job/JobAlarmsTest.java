@@ -91,6 +91,18 @@ class JobAlarmsTest {
   }
 
   @Test
+  void aJobThatWasHandedOnStillTellsOfItsFailures() {
+    node.run("CREATE USER heir PASSWORD 'long enough'");
+    node.run("CREATE USER leaver PASSWORD 'long enough'");
+    node.run("GRANT INSERT ON t TO leaver");
+    node.run("GRANT USAGE ON NOTIFIER oncall TO leaver");
+    node.runAs("leaver", "SUBMIT JOB j SCHEDULE '0 2 * * *'" + WORK);
+    node.run("REASSIGN OWNED BY leaver TO heir");
+    node.run("RUN JOB j");
+    assertThat(savedAt(0)).containsExactly(Event.FAILED);
+  }
+
+  @Test
   void aTimeoutIsAFailureAndACancelIsNot() {
     node.run("SUBMIT JOB other" + WORK);
     node.run("CANCEL JOB other");

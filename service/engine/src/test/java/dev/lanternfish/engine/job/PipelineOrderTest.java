@@ -155,6 +155,21 @@ class PipelineOrderTest {
   }
 
   @Test
+  void aRunByHandNamesTheStepsThatItWillNotLeadTo() {
+    node.run("SUBMIT JOB enrich AFTER load" + WORK);
+    node.run("SUBMIT JOB totals AFTER load" + WORK);
+    node.run("SUBMIT JOB export AFTER enrich, totals" + WORK);
+    node.run("SUBMIT JOB mail AFTER export" + WORK);
+    assertThat(new Pipeline(catalog()).leftOutBelow("load")).isEmpty();
+    assertThat(new Pipeline(catalog()).leftOutBelow("enrich")).containsExactly("export", "mail");
+    node.run("RUN JOB totals");
+    assertThat(new Pipeline(catalog()).leftOutBelow("enrich")).isEmpty();
+    commit("totals");
+    node.run("CANCEL JOB mail");
+    assertThat(new Pipeline(catalog()).leftOutBelow("enrich")).containsExactly("mail");
+  }
+
+  @Test
   void aThousandStepsThatWaitCostTheStoreNothing() {
     node.tick(now);
     commit("load");

@@ -1,6 +1,7 @@
 package dev.lanternfish.tables.files;
 
 import static dev.lanternfish.tables.files.TextReading.naming;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Throwables;
 import dev.lanternfish.core.CancellationCheck;
@@ -20,18 +21,26 @@ import dev.lanternfish.tables.text.MalformedFile;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.unpack.Unpacking;
 import io.trino.spi.connector.SourcePage;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.regex.Pattern;
 
 /** Reads a file to its end, to see whether it is well formed. It knows nothing of other files. */
 public final class FileScreen {
   /** The Parquet reader gives these for a file's own bytes. */
   private static final Set<SqlState> OF_PARQUET =
       Set.of(SqlState.DATA_CORRUPTED, SqlState.CHARACTER_NOT_IN_REPERTOIRE);
+
+  /** What a failed download leaves is well-formed CSV, but no header begins so. */
+  private static final Pattern MARKUP =
+      Pattern.compile("(?i)\\s*<(!doctype html|html[\\s>]|\\?xml )");
+
+  private static final int HEAD_BYTES = 64;
 
   private final Locations locations;
   private final ParquetFiles parquet;
@@ -81,13 +90,27 @@ public final class FileScreen {
       Iterator<Unpacking.Part> parts = naming(file, "", () -> Unpacking.parts(input, options));
       while (naming(file, "", parts::hasNext)) {
         Unpacking.Part part = parts.next();
-        try (InputStream text = part.text()) {
-          var _ = naming(file, part.name(), () -> TextFile.of(format, text, options).verify());
+        try (InputStream text = new BufferedInputStream(part.text())) {
+          var _ = naming(file, part.name(), () -> verify(format, text, options));
         }
       }
     } catch (IOException e) {
       throw TextOptions.unreadable(e);
     }
+  }
+
+  private static long verify(ScanSource.Format format, InputStream text, TextOptions options) {
+    try {
+      text.mark(HEAD_BYTES);
+      String head = new String(text.readNBytes(HEAD_BYTES), ISO_8859_1);
+      text.reset();
+      if (options.flag("header", true) && MARKUP.matcher(head).lookingAt()) {
+        throw MalformedFile.at(1, "this is an HTML or XML document, such as a server's error page");
+      }
+    } catch (IOException e) {
+      throw TextOptions.unreadable(e);
+    }
+    return TextFile.of(format, text, options).verify();
   }
 
   /** A column at a time, which takes least memory. */

@@ -105,6 +105,8 @@ class PipelineFilesTest {
   @Test
   void aLoadThatFailsRecordsNothing() throws Exception {
     arrive("a", "{");
+    assertFails(sql, load("CREATE TABLE u AS SELECT * FROM @"), "58P01")
+        .hasMessageContaining("a.json\", line 1");
     arrive("b", "{\"id\": 0}");
     assertFails(sql, load("INSERT INTO t SELECT 1 / id FROM @"), "22012");
     assertFails(sql, "SELECT * FROM read_json('" + drop + "', on_error => 'quarantine')", "22023");
