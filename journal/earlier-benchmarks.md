@@ -405,7 +405,7 @@ On eight cores of a fresh worker, in one run of [`bench sql`](../docs/internals/
 
 ## TPC-H at scale 10, query by query
 
-On eight cores, by [this method](../docs/internals/sql-benchmarks.md).
+One run of `bench sql --scale 0 --warmups 2 --runs 3` on eight cores, at 37d0fe9f.
 
 | Query | Lanternfish, ms | DuckDB, ms | Query | Lanternfish, ms | DuckDB, ms |
 |---|---|---|---|---|---|
@@ -423,7 +423,7 @@ On eight cores, by [this method](../docs/internals/sql-benchmarks.md).
 
 ## Everyday SQL, query by query
 
-At c93abd50, by [this method](../docs/internals/sql-benchmarks.md#everyday-sql).
+At c93abd50, by [this method](#everyday-sql).
 
 | Query | What it does | Lanternfish, ms | Other, ms | Ratio |
 |---|---|---|---|---|
@@ -549,3 +549,72 @@ commit did not do. It adds about the work of `verify`.
 | backup after 1,000 more rows (8 files, 0.1 MB) | 7.1 s | 6.2 s |
 | verify | 6.5 s | 7.3 s |
 | restore | 7.8 s | 10.3 s |
+
+## Everyday SQL
+
+`lanternfish bench everyday` runs each query in turn here and on PostgreSQL 16 or DuckDB, on the same cores, and stops if an answer differs.
+The figures are for a million tickets on four cores of a **busy** AMD EPYC machine, at commit c93abd50. The ratios are of medians of five, in two runs. PostgreSQL had 2 GB of buffers, 256 MB of `work_mem`, and neither JIT nor fsync.
+
+```text
+taskset -c 0-3 ./lanternfish bench everyday --rows 1000000 --warmups 3 --runs 5 \
+    --postgres 'postgresql://127.0.0.1:5432/scratch?user=me' --python ~/.cache/lanternfish/tools/bin/python
+```
+
+| Queries | Beside | Times as long | Target |
+|---|---|---|---|
+| Four with regular expressions | PostgreSQL | 0.5 to 1.0 | 1.5 |
+| Four on `jsonb` | PostgreSQL | 0.5 to 1.2 | 1.5 |
+| Eight with windows | DuckDB | 0.8 to 3.2 | 3 |
+| Five with percentiles, distinct counts or float sums | DuckDB | 1.5 to 4.0 | 3 |
+| `read_csv` | DuckDB | 1.8 to 2.5 | 3 |
+| `read_json` | DuckDB | 4.0 to 4.2 | 3 |
+| 20,000 inserts from psycopg or pandas | PostgreSQL | 6.0 to 7.5 | 5 |
+
+## Matching by meaning
+
+The nearest of each row by `<=>`, for random vectors of 1,536 numbers. Lanternfish had two workers and read its tables;
+DuckDB 1.5.6 had them in memory as `FLOAT[1536]`. Each had the same number of cores, four, on a busy 32-core machine.
+These are single runs, Lanternfish's after a first one, as recorded in commit 749d0a16.
+
+| Rows | Lanternfish, `DISTINCT ON` | Lanternfish, `LATERAL` | DuckDB, `arg_min` |
+|---|--:|--:|--:|
+| 2,000 by 2,000 | 0.61 s | 0.64 s | 4.3 s (8.6 s of CPU) |
+| 100,000 by 500 | 5.2 s | 5.5 s | 59 s (115 s of CPU) |
+
+## Clients
+
+```text
+./lanternfish bench clients --rows 500000 --runs 3 --warmups 1 --postgres 'jdbc:postgresql://127.0.0.1:5432/scratch?user=me'
+```
+
+500,000 tickets (273 MB as CSV) through pgjdbc without TLS, on three workers, beside PostgreSQL 16 with its default
+settings. The client and each server share four cores of a busy AMD EPYC machine. Commit 432bb97, medians of three such
+runs. PostgreSQL uses one core for each task.
+
+| task | Lanternfish | PostgreSQL |
+|---|---|---|
+| `COPY` in, committed | 0.98 s | 1.4 s |
+| `COPY` out | 0.55 s | 0.62 s |
+| fetch three narrow columns, 10,000 rows at a time | 0.13 s | 0.19 s |
+| fetch all columns, likewise | 0.48 s | 0.47 s |
+| `SELECT 1` | 1.3 ms | 0.07 ms |
+| one-row `INSERT`, committed | 13 ms | 0.24 ms |
+| a batch of 1,000 `INSERT`s in one transaction | 0.47 s | 0.007 s |
+
+A wide fetch depends on how warm the JVMs are. As a cluster's first reads (`--only 'all columns'`) it takes 1.14 times
+PostgreSQL's time, and after five warm-ups (`--warmups 5 --runs 5`) 0.97 times. A fetch size under 1,000 is slower, since
+such a cursor reads little ahead.
+
+## Reading PostgreSQL
+
+```text
+taskset -c 0-3 ./lanternfish bench postgres --runs 3
+```
+
+It starts PostgreSQL 16 from the tests' tools, and loads 2 million tickets from it into two workers. All share four cores of a busy AMD EPYC machine. Commit 60dd0bc4, medians of three runs.
+
+| way | time |
+|---|---|
+| `INSERT` from a [catalog](../docs/guide/postgresql.md) | 4.0 s |
+| one `COPY` pipe between two psql, in binary | 8.1 s |
+| the same, in text | 19.5 s |

@@ -2,7 +2,7 @@
 
 The targets were 1.5 times PostgreSQL for patterns and jsonb, 3 times DuckDB for windows, percentiles, distinct counts and text files, and 5 times
 PostgreSQL for inserts from Python. `lanternfish bench everyday` was written first. The figures here are single runs on four cores of a busy machine, with
-a million tickets; [the benchmarks](../docs/internals/sql-benchmarks.md#everyday-sql) have the ratios.
+a million tickets; [the benchmarks](earlier-benchmarks.md#everyday-sql) have the ratios.
 
 | Work | Before | After | Change |
 |---|--:|--:|---|
