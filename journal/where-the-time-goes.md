@@ -158,6 +158,66 @@ The faults cost 18 s, and the first 30 s cost 8. The rest is a steady state of 8
 6. What gives way at the target's own size: 10 billion rows in tens of thousands of files, and 1.2 billion stored answers that new owners have never read?
 7. Is every row right, and what does each cost, through a power cut of workers, one of a store's machine, a slow disk, and a cut that separates a third of the workers and a coordinator for 30 s?
 
+## The first night at the target's size, at ea855421
+The table had 10 billion tickets in 75,388 files, about 87 GB, of which the job's 40 million have whole texts. The store began with 1.2 billion earlier answers, and every node with an empty disk.
+MinIO had 20 machines of 3 cores, so there were 108 machines with 264 cores. A quarter of the workers had 8 GB of disk, so that a power cut could act on it, and the others 24 GB.
+
+**The first attempt failed before the job began.** While the benchmark embedded 200,000 texts, a coordinator of 12 GB ran out of memory. An owner had been late, and its outcomes were then read one request each, all at once.
+That did not recur after a restart. The figures below are of the second attempt, whose owners had already read the answers' indexes, so only the tables' caches were cold.
+
+**It took 803.7 s, and the limit is 481 s,** so 1.67 times the limit. The limit is the 25.2 million new inputs and the other statements' 4.0 million calls, over the whole quota.
+Every row and answer was right through all nine events, and no gateway's limit was passed. Only sessions on a dead or cut-off coordinator failed.
+
+| | Target | Measured |
+|---|---|---|
+| Useful quota, from submit to commit | 93% | 64.6%, and 179 million rows an hour |
+| `LIMIT 100`; searches; nearest rows | p99 3 s | 49.7 s; 48.6 s; 45.1 s. Between the faults, 12.9, 12.5 and 11.9 s |
+| Estimates | p99 5 s | 77.6 s, and 17.6 s between the faults |
+| The scans | Half of their pace alone | 55%, but that is only 108 million rows a second, and none ended |
+| The job with a deadline | In 300 s, at 55% of the price | 376 s, at 69.2% |
+| Requests to the store | 1,500 a second | 786 |
+| The feed | 10 commits a second | 3.5, with a median of 1.35 s and a worst of 103 s |
+
+| Second | Event | Quota lost in the next 30 s | p99 |
+|---|---|---|---|
+| 77 | An owner runs 50 ms in every 500, and the 300 scans begin 15 s later | 17.3 s | 29 s |
+| 117 | A power cut of three owners, for 20 s | 9.6 s | 29 s |
+| 169 | An owner's disk makes 20 operations a second | 10.0 s | 6.9 s |
+| 220 | A power cut of one of the store's machines, for 30 s. Its drive kept its unsynced writes, and it served no coordinator | 7.6 s | 13 s |
+| 306 | 27 workers and a coordinator are cut off for 30 s | 14.0 s, and 12.3 after it healed | 31 s, and 29 |
+| 402 | The coordinator that runs the job is killed | 26.0 s | 83 s |
+| 468 | The leader, which has taken the job over, is killed | 26.8 s | 109 s |
+| 524 | A gateway is killed, while the cluster is still recovering | 10.4 s | 86 s |
+
+About 7 s of each loss is the low steady state, and not the fault. **That was mostly the rig:** the host took 5.3 of the 8 cores of the largest gateway's machine.
+In calm periods that gateway got 40% to 80% of its quota, and the others 80% to 94%.
+
+| The whole 804 s | Computing | Kernel and network | Waiting for the disk | Taken by the host | Idle | The busiest machine |
+|---|---|---|---|---|---|---|
+| 80 workers | 29.1% | 14.9% | 0.1% | 10.8% | 45.1% | 89% busy |
+| 3 coordinators | 33.2% | 19.0% | 0.0% | 11.5% | 36.3% | 72% |
+| 20 machines of the store | 10.3% | 21.3% | 0.8% | 17.9% | 49.7% | 78% |
+| 4 gateways | 11.0% | 12.5% | 0.0% | 33.3% | 43.1% | 79% |
+
+Half of the workers that wrote the result had written their last file by second 738, 90% by 802 and the last at 803. That one was an owner with twice the mean requests.
+A typical request took under 1 s, and 99% under 2 s. The end cost about 12 s, where the nights before lost 25.
+
+Of the 323 s above the limit, about 100 were lost between seconds 410 and 530, after the two coordinators' deaths. About 15 were lost when the scans began, and 10 in the cut.
+The rest is the steady state, and the dead gateway's fifth of the quota in the last 280 s.
+
+### What gave way
+1. **Coordinators drown when many scans begin over many files.** For 25 s the carriers of their virtual threads were full. All calls stopped for 12 s, and the slowest queries waited 20 s for the catalog.
+   It came again after each coordinator's death, when its sessions' scans began anew on the others. With a few thousand files, no earlier night had shown it.
+2. **A takeover redoes most of the job.** It kept 6.8 of about 22 million finished rows, and the quota stayed under 10% for 30 s.
+3. **Sessions take tens of seconds to come back.** After the leader's death the slowest queries spent 47 s outside the engine.
+4. **A file's home that has lost the store holds every scan.** The four workers whose endpoint was cut stopped all scans' progress for 60 s.
+5. **Stored answers cost 51 GB of reads,** though their whole index is 4.8 GB.
+
+### Preparing it
+Writing the files took 3 minutes on the 80 workers, loading them 11, and the answers 4, beside the load. Creating 1,000 users took 578 s beside fifteen large loads, and 124 s alone.
+One `INSERT` of all files writes each row twice, since it merges the small files that 160 writers leave in each month. `--load-by-tens` avoids that.
+A `UNION ALL` of files was tried for it first, and sends every row through an exchange. The whole run cost 215 core-hours.
+
 ## The same changes on one machine
 `bench night --seed 31` with its defaults, on 32 cores, three times each and in turn. All six runs passed. The host was busy during the first run of 37a230fa.
 
