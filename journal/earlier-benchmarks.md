@@ -405,7 +405,7 @@ On eight cores of a fresh worker, in one run of [`bench sql`](../docs/internals/
 
 ## TPC-H at scale 10, query by query
 
-One run of `bench sql --scale 0 --warmups 2 --runs 3` on eight cores, at 37d0fe9f.
+`bench sql --tickets 0 --warmups 1 --runs 1` on eight cores, at ab418f1.
 
 | Query | Lanternfish, ms | DuckDB, ms | Query | Lanternfish, ms | DuckDB, ms |
 |---|---|---|---|---|---|
