@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class BatchAnswers {
   private final Delivery delivery;
   private final StatementAnswers answers;
-  private final FlightTable flights;
+  private final Flight.Table flights;
   private final Precedent precedent = new Precedent();
 
-  BatchAnswers(Delivery delivery, StatementAnswers answers, FlightTable flights) {
+  BatchAnswers(Delivery delivery, StatementAnswers answers, Flight.Table flights) {
     this.delivery = delivery;
     this.answers = answers;
     this.flights = flights;

@@ -17,7 +17,9 @@ import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
 import io.airlift.slice.Slice;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -26,21 +28,50 @@ import org.jspecify.annotations.Nullable;
  * each site that wants it, and the first to reach it pays. A value goes to them all. A failure goes
  * only to the statement that met it, and the others then ask for themselves.
  */
-final class Flight implements Pursuit {
+final class Flight implements Pursuit, Interest.Whole {
   static final int BYTES = 256;
 
   /** A call that is not sent by then may be waiting out an outage. */
   private static final long SOON_NANOS = TimeUnit.SECONDS.toNanos(3);
 
-  /** What found that a site's call must be bought. */
-  interface Check {
-    void repeat();
+  /**
+   * An owner's flights. A view's keys differ from the model's common ones, so its flight cannot be
+   * joined by a query's. The later of the two waits for the other, and then finds its answer
+   * stored.
+   */
+  static final class Table {
+    /** False for the calls of late owners, whose answers are neither looked up nor stored. */
+    final boolean stores;
 
-    /** Whether it waits for a look-up. */
-    boolean isSearching();
+    final Map<CallKey, Flight> byKey = new HashMap<>();
+
+    /** The views' flights that are buying, by their keys on the common namespace. */
+    final Map<CallKey, Flight> ofViews = new HashMap<>();
+
+    Table(boolean stores) {
+      this.stores = stores;
+    }
+
+    /** Another flight that is about to store an answer under this common key. */
+    @Nullable Flight buyerOf(CallKey common, Flight asking) {
+      return twinOf(common, asking) instanceof Flight other
+              && other.isSubmitted()
+              && other.isWorthAwaiting()
+          ? other
+          : null;
+    }
+
+    /** Another flight for the same input, on another namespace. */
+    @Nullable Flight twinOf(CallKey common, Flight asking) {
+      Flight view = ofViews.isEmpty() ? null : ofViews.get(common);
+      if (view != null && view != asking) {
+        return view;
+      }
+      return !asking.over && common.equals(asking.key()) ? null : byKey.get(common);
+    }
   }
 
-  final FlightTable table;
+  final Table table;
   final Loop loop;
 
   private final CallKey key;
@@ -67,7 +98,7 @@ final class Flight implements Pursuit {
   private boolean over;
 
   /** {@code host} is charged for its memory. */
-  Flight(FlightTable table, Loop loop, CallKey key, Room.Share host) {
+  Flight(Table table, Loop loop, CallKey key, Room.Share host) {
     this.table = table;
     this.loop = loop;
     this.key = key;
@@ -80,7 +111,7 @@ final class Flight implements Pursuit {
 
   /** The site that should look after an open request whose own site has ended. */
   static @Nullable SiteQueue heirOf(Call call) {
-    for (Interest other : ((Interest) call).flight.interests()) {
+    for (Interest other : ((Flight) ((Interest) call).flight).interests()) {
       if (other.isWanted()) {
         return other.site.queue();
       }
@@ -105,11 +136,13 @@ final class Flight implements Pursuit {
     return submitted && !over && isLeaving();
   }
 
-  CallKey key() {
+  @Override
+  public CallKey key() {
     return key;
   }
 
-  Texts.@Nullable Text text() {
+  @Override
+  public Texts.@Nullable Text text() {
     return text;
   }
 
@@ -120,10 +153,6 @@ final class Flight implements Pursuit {
 
   long lookedUpAt() {
     return lookedUpAt;
-  }
-
-  boolean isOver() {
-    return over;
   }
 
   boolean isSubmitted() {
@@ -167,7 +196,7 @@ final class Flight implements Pursuit {
     }
   }
 
-  Interest add(OwnedSite site, Prompt prompt, Check check) {
+  Interest add(OwnedSite site, Prompt prompt, Interest.Check check) {
     checkState(!over, "an ask joined a flight that is over");
     var added = new Interest(this, site, prompt, check);
     if (first == null) {
@@ -198,8 +227,8 @@ final class Flight implements Pursuit {
     return carrier != null;
   }
 
-  /** With no request open, it lets the next site try, or ends if none wants to. */
-  void moveOn() {
+  @Override
+  public void moveOn() {
     if (over || isUnderWay()) {
       return;
     }
@@ -227,33 +256,37 @@ final class Flight implements Pursuit {
     }
   }
 
-  /** Whether moving an ask to another owner would pay for it twice. */
-  boolean isCommitted() {
+  @Override
+  public boolean isCommitted() {
     return isUnderWay() && interests().stream().noneMatch(Interest::isHeldForSecondGateway);
   }
 
-  /** An interest has gone to another owner, whose request takes the place of this one's. */
-  void handedOver() {
+  @Override
+  public void handedOver() {
     while (first == null && carrier != null) {
       releaseLatestCarrier();
     }
     moveOn();
   }
 
-  boolean hasReply() {
+  @Override
+  public boolean hasReply() {
     return repliesInCheck > 0;
   }
 
-  long lastSentAt() {
+  @Override
+  public long lastSentAt() {
     return lastSentAt;
   }
 
-  void lookingAgain() {
+  @Override
+  public void lookingAgain() {
     lookedUpAt = loop.nanos();
     submitted = interests().stream().anyMatch(interest -> interest.state() != Call.State.NEW);
   }
 
-  void departed(Call.Carrier request, long now) {
+  @Override
+  public void departed(Call.Carrier request, long now) {
     checkState(!over, "an input that has its answer was sent");
     add(request);
     lastSentAt = now;
@@ -271,7 +304,8 @@ final class Flight implements Pursuit {
     carrier = request;
   }
 
-  void cameBack(Call.Carrier request) {
+  @Override
+  public void cameBack(Call.Carrier request) {
     if (request.equals(carrier)) {
       forgetLatestCarrier();
     } else if (!earlierCarriers.isEmpty()) {
@@ -290,8 +324,8 @@ final class Flight implements Pursuit {
     latest.release();
   }
 
-  /** While the store is asked, the flight stays under way as if its request were open. */
-  void acceptIfComparable(Interest payer, Result.Value vector, VectorSpace offered) {
+  @Override
+  public void acceptIfComparable(Interest payer, Result.Value vector, VectorSpace offered) {
     Call.Carrier waiting = () -> {};
     add(waiting);
     repliesInCheck++;
@@ -313,8 +347,8 @@ final class Flight implements Pursuit {
             });
   }
 
-  /** A site that is still searching gets the value once its search has missed. */
-  void accept(Interest payer, Result.Value answer, int packCheck) {
+  @Override
+  public void accept(Interest payer, Result.Value answer, int packCheck) {
     if (over) {
       return;
     }
@@ -346,8 +380,8 @@ final class Flight implements Pursuit {
     }
   }
 
-  /** Only the payer's statement gets the failure, where it asks the same question. */
-  void fail(Interest payer, Result.Failure failure) {
+  @Override
+  public void fail(Interest payer, Result.Failure failure) {
     for (Interest interest : interests()) {
       if (interest.site.share() == payer.site.share()
           && interest.prompt().question().equals(payer.prompt().question())) {
@@ -357,8 +391,8 @@ final class Flight implements Pursuit {
     moveOn();
   }
 
-  /** Says whether it was still part of the flight. */
-  boolean remove(Interest interest) {
+  @Override
+  public boolean remove(Interest interest) {
     Interest before = null;
     for (Interest each = first; each != interest; each = each.sibling) {
       if (each == null) {

@@ -12,6 +12,7 @@ import java.util.function.IntPredicate;
 final class HeldAnswers {
   private static final int FULL_BYTES = 32 << 10;
   private static final int FIRST_CAPACITY = 8;
+  private static final long OVERHEAD_BYTES = 128;
 
   private int[] lanes = new int[FIRST_CAPACITY];
   private int[] ids = new int[FIRST_CAPACITY];
@@ -23,8 +24,7 @@ final class HeldAnswers {
   private long bytes;
 
   static long bytesOf(Result result) {
-    return (long) InboundLane.ASK_BYTES
-        + (result instanceof Result.Value value ? value.bytes().length : 0);
+    return OVERHEAD_BYTES + (result instanceof Result.Value value ? value.bytes().length : 0);
   }
 
   boolean isFull() {

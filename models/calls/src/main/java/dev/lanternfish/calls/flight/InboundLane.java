@@ -79,7 +79,7 @@ final class InboundLane implements AskPage.Lane {
   private final int id;
   private final long epoch;
   private final Reply link;
-  private final FlightTable flights;
+  private final Flight.Table flights;
   private final Loop loop;
   private final Flusher flusher;
 
@@ -110,7 +110,7 @@ final class InboundLane implements AskPage.Lane {
   private boolean hurried;
   private boolean holdCheckDue;
 
-  InboundLane(Frame.Open open, Reply link, FlightTable flights, Loop loop, Flusher flusher) {
+  InboundLane(Frame.Open open, Reply link, Flight.Table flights, Loop loop, Flusher flusher) {
     this.flights = flights;
     this.loop = loop;
     this.flusher = flusher;

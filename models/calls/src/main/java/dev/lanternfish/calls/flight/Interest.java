@@ -8,6 +8,7 @@ import dev.lanternfish.calls.request.Call;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.calls.wire.Frame;
+import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
@@ -15,19 +16,68 @@ import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** One call site's part in a {@link Flight}. */
+/** One call site's part in a flight. */
 final class Interest extends Call {
-  final Flight flight;
+  /** What found that a site's call must be bought. */
+  interface Check {
+    void repeat();
+
+    /** Whether it waits for a look-up. */
+    boolean isSearching();
+  }
+
+  /** Its flight, which all sites with that input share. */
+  interface Whole {
+    CallKey key();
+
+    Texts.@Nullable Text text();
+
+    /** Whether a request for its input is open, or has just failed for good. */
+    boolean isUnderWay();
+
+    /** With no request open, it lets the next site try, or ends if none wants to. */
+    void moveOn();
+
+    /** Whether moving an ask to another owner would pay for it twice. */
+    boolean isCommitted();
+
+    /** An interest has gone to another owner, whose request takes the place of this one's. */
+    void handedOver();
+
+    boolean hasReply();
+
+    long lastSentAt();
+
+    void lookingAgain();
+
+    void departed(Call.Carrier request, long now);
+
+    void cameBack(Call.Carrier request);
+
+    /** While the store is asked, the flight stays under way as if its request were open. */
+    void acceptIfComparable(Interest payer, Result.Value vector, VectorSpace offered);
+
+    /** A site that is still searching gets the value once its search has missed. */
+    void accept(Interest payer, Result.Value answer, int packCheck);
+
+    /** Only the payer's statement gets the failure, where it asks the same question. */
+    void fail(Interest payer, Result.Failure failure);
+
+    /** Says whether it was still part of the flight. */
+    boolean remove(Interest interest);
+  }
+
+  final Whole flight;
   final OwnedSite site;
 
   /** The next in its flight. */
   @Nullable Interest sibling;
 
-  private final Flight.Check check;
+  private final Check check;
   private final Chain<Waiter> waiters = new Chain<>();
   private boolean overtaken;
 
-  Interest(Flight flight, OwnedSite site, Prompt prompt, Flight.Check check) {
+  Interest(Whole flight, OwnedSite site, Prompt prompt, Check check) {
     super(prompt);
     this.flight = flight;
     this.check = check;

@@ -50,8 +50,8 @@ public final class Owner {
   private final OwnedStatement.Services services;
   private final Map<Link, AskerLink> links = new HashMap<>();
   private final Map<StatementContext, OwnedStatement> statements = new LinkedHashMap<>();
-  private final FlightTable flights = new FlightTable(true);
-  private final FlightTable substitutions = new FlightTable(false);
+  private final Flight.Table flights = new Flight.Table(true);
+  private final Flight.Table substitutions = new Flight.Table(false);
   private final Map<List<Object>, RemoteModel> remoteModels =
       CacheBuilder.newBuilder()
           .maximumSize(REMEMBERED_MODELS)
@@ -189,7 +189,7 @@ public final class Owner {
     if (open.advance() instanceof Advance advance) {
       accounts.accept(advance, open.statement(), open.site());
     }
-    FlightTable table = open.substitute() ? substitutions : flights;
+    Flight.Table table = open.substitute() ? substitutions : flights;
     link.lanes.put(open.lane(), new InboundLane(open, link, table, loop, flusher));
   }
 

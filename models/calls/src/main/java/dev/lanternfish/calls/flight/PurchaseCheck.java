@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * Takes a site's part in a flight from its first ask to the site's queue, unless it finds that the
  * call need not be bought: its outcome is stored, a twin flight is buying it, or a batch will.
  */
-final class PurchaseCheck implements Search.Reader, Flight.Check {
+final class PurchaseCheck implements Search.Reader, Interest.Check {
   /** The other's request is not hedged for this one's rows, so they do not sit out a straggler. */
   private static final long LONGEST_WAIT_FOR_ANOTHER_NANOS = TimeUnit.SECONDS.toNanos(20);
 

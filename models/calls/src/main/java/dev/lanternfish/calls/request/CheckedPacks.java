@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.request;
 
-import com.google.common.collect.Lists;
 import dev.lanternfish.calls.spending.Account;
 import dev.lanternfish.calls.spending.SiteTally;
 import dev.lanternfish.core.model.AnswerShape;
@@ -108,7 +107,7 @@ final class CheckedPacks {
     if (check.isRejected()) {
       return;
     }
-    List<byte[]> answers = answers(results);
+    List<byte[]> answers = PackScreen.bytesOf(results);
     AnswerShape shape = group.prompt().question().shape();
     if (withheld.isEmpty()) {
       int first = random.nextInt(rows);
@@ -137,14 +136,10 @@ final class CheckedPacks {
       int voucher = check.vouch();
       reserve.offer(
           call,
-          new SpotCheck(check, group.prompt().question().shape(), answers(results), row),
+          new SpotCheck(check, group.prompt().question().shape(), PackScreen.bytesOf(results), row),
           () -> call.answered(value, servedBy, voucher));
     } else {
       call.answered(value, servedBy, 0);
     }
-  }
-
-  static List<byte[]> answers(List<Result> ofPack) {
-    return Lists.transform(ofPack, each -> ((Result.Value) each).bytes());
   }
 }

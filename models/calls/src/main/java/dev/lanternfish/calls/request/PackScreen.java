@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.request;
 
+import com.google.common.collect.Lists;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.BitSet;
@@ -22,11 +23,15 @@ final class PackScreen {
             .toList();
   }
 
+  static List<byte[]> bytesOf(List<Result> ofPack) {
+    return Lists.transform(ofPack, each -> ((Result.Value) each).bytes());
+  }
+
   /** The positions of the values that seem to be about another row's text. */
   @CanIgnoreReturnValue
   BitSet suspects(List<Result> values) {
     if (!values.equals(screened)) {
-      suspects = new WordOverlap(CheckedPacks.answers(values), texts).suspects();
+      suspects = new WordOverlap(bytesOf(values), texts).suspects();
       screened = values;
     }
     return suspects;

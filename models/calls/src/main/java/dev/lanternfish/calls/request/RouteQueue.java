@@ -35,6 +35,7 @@ final class RouteQueue
         Replies.Listener,
         Call.Way,
         ProbeTiming.Route,
+        RouteRequests.Route,
         RowChoice.Route,
         SecondOpinions.Route {
   /** The gap between requests that only find out whether the gateway is back. */
@@ -61,24 +62,25 @@ final class RouteQueue
   private final SharedSite site;
   private final Siblings<RouteQueue> siblings;
   private final RouteRequests requests;
+  private final RouteRequests.Parts parts;
   private final Sender sender;
   private final RemoteModel remote;
   private final RemoteModel.Habits habits;
-  final Chain<CallGroup> open = new Chain<>();
-  final Evidence evidence = new Evidence(0);
+  private final Chain<CallGroup> open = new Chain<>();
+  private final Evidence evidence = new Evidence(0);
   private final TokenUse tokens;
-  final Monitor monitor;
-  final FailureAttribution attribution;
+  private final Monitor monitor;
+  private final FailureAttribution attribution;
   private final CheckedPacks packs;
-  final FusedRequests fused;
+  private final FusedRequests fused;
   private final Packer packer;
-  final SightProof sight;
-  final ProbeTiming<RouteQueue> probeTiming;
-  final RowChoice<RouteQueue> rows;
-  final NameCheck names;
-  final CutCheck cuts;
-  final Replies replies;
-  final FlexBackoff flexBackoff = new FlexBackoff();
+  private final SightProof sight;
+  private final ProbeTiming<RouteQueue> probeTiming;
+  private final RowChoice<RouteQueue> rows;
+  private final NameCheck names;
+  private final CutCheck cuts;
+  private final Replies replies;
+  private final FlexBackoff flexBackoff = new FlexBackoff();
   private long lastSentAt = Long.MIN_VALUE / 2;
 
   private boolean flexIsOver;
@@ -149,6 +151,23 @@ final class RouteQueue
             monitor,
             attribution,
             this);
+    parts =
+        new RouteRequests.Parts(
+            open,
+            calls,
+            evidence,
+            monitor,
+            attribution,
+            fused,
+            sight,
+            probes,
+            probeTiming,
+            rows,
+            names,
+            cuts,
+            replies,
+            billedFailures,
+            flexBackoff);
     site.tally().usuallyTakes(habits.usualNanos());
     sender.add(this);
   }
@@ -446,6 +465,7 @@ final class RouteQueue
     return Math.ceilDiv(backlog() + site.stragglers().due.size(), groupLimit());
   }
 
+  @Override
   public boolean isShutOut(long now) {
     return remote.refusals.isShut(now);
   }
@@ -535,8 +555,13 @@ final class RouteQueue
     site.host().fail(error);
   }
 
-  /** One of its requests has left. */
-  void sent(long now) {
+  @Override
+  public RouteRequests.Parts parts() {
+    return parts;
+  }
+
+  @Override
+  public void sent(long now) {
     lastSentAt = now;
   }
 }

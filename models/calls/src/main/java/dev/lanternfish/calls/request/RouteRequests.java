@@ -1,19 +1,54 @@
 package dev.lanternfish.calls.request;
 
 import dev.lanternfish.calls.spending.SiteTally;
+import dev.lanternfish.calls.wire.Chain;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 
-/** Tells the parts of a {@link RouteQueue} of each request that leaves, and of how it ends. */
+/** Tells the parts of a route of each request that leaves, and of how it ends. */
 final class RouteRequests implements CallGroup.Listener {
-  private final RouteQueue route;
+  interface Route {
+    /** They are made after this, since some of them make its requests. */
+    Parts parts();
+
+    void sent(long now);
+
+    void wake();
+
+    void adopt(Call call);
+
+    boolean isShutOut(long now);
+  }
+
+  record Parts(
+      Chain<CallGroup> open,
+      Calls calls,
+      Evidence evidence,
+      Monitor monitor,
+      FailureAttribution attribution,
+      FusedRequests fused,
+      SightProof sight,
+      Probes probes,
+      ProbeTiming<?> probeTiming,
+      RowChoice<?> rows,
+      NameCheck names,
+      CutCheck cuts,
+      Replies replies,
+      BilledFailures billedFailures,
+      FlexBackoff flexBackoff) {}
+
+  private final Route route;
   private final SharedSite site;
   private final RemoteModel remote;
 
-  RouteRequests(RouteQueue route, SharedSite site, RemoteModel remote) {
+  RouteRequests(Route route, SharedSite site, RemoteModel remote) {
     this.route = route;
     this.site = site;
     this.remote = remote;
+  }
+
+  private Parts parts() {
+    return route.parts();
   }
 
   @Override
@@ -31,25 +66,25 @@ final class RouteRequests implements CallGroup.Listener {
     // A flex request that takes minutes is no sign of a silent gateway.
     Silence silence = group.flex ? new Silence() : remote.silence;
     group.leaves(
-        route.monitor.breaker.send(),
-        route.evidence.periodOf(now),
+        parts().monitor.breaker.send(),
+        parts().evidence.periodOf(now),
         site.standing().run.periodOf(now),
         silence);
-    route.open.add(group);
-    route.rows.sent(group, now);
+    parts().open.add(group);
+    parts().rows.sent(group, now);
     route.sent(now);
     if (group.flex) {
-      route.flexBackoff.sent(now);
+      parts().flexBackoff.sent(now);
     } else {
       remote.refusals.sent();
     }
     silence.sent(now);
-    route.attribution.sent(group, now);
-    route.probeTiming.sent(group, now);
-    route.names.sent(group);
-    route.cuts.sent(group);
-    route.sight.sent(group, now);
-    route.fused.sent(group, now);
+    parts().attribution.sent(group, now);
+    parts().probeTiming.sent(group, now);
+    parts().names.sent(group);
+    parts().cuts.sent(group);
+    parts().sight.sent(group, now);
+    parts().fused.sent(group, now);
     for (Call call : group.calls) {
       site.stragglers().endReplacement(call);
       site.attachments().release(call);
@@ -58,7 +93,7 @@ final class RouteRequests implements CallGroup.Listener {
         site.stragglers().due.remove(call);
       } else {
         route.adopt(call);
-        route.calls.move(call, Call.State.SENT);
+        parts().calls.move(call, Call.State.SENT);
       }
       site.noteAsked(call, now);
     }
@@ -67,7 +102,7 @@ final class RouteRequests implements CallGroup.Listener {
   @Override
   public boolean holdsBack(CallGroup group, Outcome outcome, long now) {
     boolean held =
-        route.names.holdsBack(group, outcome, now) || route.cuts.holdsBack(group, outcome, now);
+        parts().names.holdsBack(group, outcome, now) || parts().cuts.holdsBack(group, outcome, now);
     if (held) {
       route.wake();
     }
@@ -76,20 +111,20 @@ final class RouteRequests implements CallGroup.Listener {
 
   @Override
   public void ended(CallGroup group, Outcome unscreened, long now) {
-    Outcome outcome = route.cuts.screen(group, route.names.screen(group, unscreened));
+    Outcome outcome = parts().cuts.screen(group, parts().names.screen(group, unscreened));
     boolean answered = outcome instanceof Outcome.Answered;
     if (answered && group.prompt().thinksUnasked()) {
       site.tally().thinksUnasked();
     }
     if (group.flex) {
-      route.flexBackoff.replied(outcome);
+      parts().flexBackoff.replied(outcome);
     } else if (outcome instanceof Outcome.Throttled) {
       remote.refusals.refused(now);
     } else {
       remote.refusals.taken(group.sentAt);
     }
     if (group.provesSight) {
-      route.sight.replied(group, outcome, now);
+      parts().sight.replied(group, outcome, now);
     }
     // A replacement has no rival to beat, only the time after which it would straggle too.
     closeOut(
@@ -97,44 +132,44 @@ final class RouteRequests implements CallGroup.Listener {
         breaksSilence(group, outcome, now),
         answered && now - group.sentAt < site.tally().hedgeAfterNanos());
     if (group.isInherited() && group.isFused()) {
-      route.fused.inherited(group, outcome);
+      parts().fused.inherited(group, outcome);
     } else if (group.isInherited()) {
       Replies.inherited(group, outcome);
     } else if (group.isFused()) {
       endFused(group, outcome, now);
     } else if (group.measuresContext) {
-      route.cuts.probed(group, outcome, now);
+      parts().cuts.probed(group, outcome, now);
     } else if (group.provesSight && answered) {
       // It says nothing of the site's own question, so it is no evidence against a row.
-      route.monitor.replied(group, now);
+      parts().monitor.replied(group, now);
       route.wake();
     } else if (group.provesSight) {
-      route.replies.ended(group, outcome, now);
+      parts().replies.ended(group, outcome, now);
     } else {
       adoptIdle(group);
-      route.probes.ended(group, outcome);
+      parts().probes.ended(group, outcome);
       if (outcome instanceof Outcome.Answered results) {
-        route.billedFailures.observe(group, results);
+        parts().billedFailures.observe(group, results);
         site.attachments().answered(group);
       }
-      route.replies.ended(group, outcome, now);
+      parts().replies.ended(group, outcome, now);
     }
   }
 
   private void endFused(CallGroup group, Outcome outcome, long now) {
-    route.attribution.requestEnded();
+    parts().attribution.requestEnded();
     if (outcome instanceof Outcome.Answered) {
-      route.replies.timed(group, now);
-      route.attribution.replied(group);
+      parts().replies.timed(group, now);
+      parts().attribution.replied(group);
     }
-    route.fused.ended(group, outcome, route.monitor, now);
+    parts().fused.ended(group, outcome, parts().monitor, now);
   }
 
   /** An error may be the row's doing, so it does too, unless it is a timeout or a rate limit. */
   private boolean breaksSilence(CallGroup group, Outcome outcome, long now) {
     return switch (outcome) {
       case Outcome.Throttled _ -> false;
-      case Outcome.Transient _ -> !route.monitor.mayHaveTimedOut(group, now);
+      case Outcome.Transient _ -> !parts().monitor.mayHaveTimedOut(group, now);
       default -> true;
     };
   }
@@ -149,7 +184,7 @@ final class RouteRequests implements CallGroup.Listener {
       endFused(group, new Outcome.Transient(cause), now);
     } else {
       adoptIdle(group);
-      route.replies.lost(group, cause, now);
+      parts().replies.lost(group, cause, now);
     }
   }
 
@@ -161,20 +196,20 @@ final class RouteRequests implements CallGroup.Listener {
   /** A call that was hedged on another route stays with the one whose request ends last. */
   private void adoptIdle(CallGroup group) {
     for (Call call : group.calls) {
-      if (!route.calls.holds(call) && call.state == Call.State.SENT && call.ownRequests == 0) {
+      if (!parts().calls.holds(call) && call.state == Call.State.SENT && call.ownRequests == 0) {
         route.adopt(call);
-        route.calls.move(call, Call.State.SENT);
+        parts().calls.move(call, Call.State.SENT);
       }
     }
   }
 
   private void closeOut(CallGroup group, boolean heard, boolean won) {
-    route.open.unlink(group);
+    parts().open.unlink(group);
     group.silence().ended(group.sentAt, heard);
-    route.names.closed(group);
-    route.cuts.closed(group);
-    route.probeTiming.ended(group);
-    route.sight.closed(group);
+    parts().names.closed(group);
+    parts().cuts.closed(group);
+    parts().probeTiming.ended(group);
+    parts().sight.closed(group);
     if (group.purpose() == SiteTally.Purpose.HEDGE && !group.isInherited()) {
       site.tally().hedgeEnded(won);
     }

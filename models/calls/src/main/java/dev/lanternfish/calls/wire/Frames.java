@@ -1,6 +1,8 @@
 package dev.lanternfish.calls.wire;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.lanternfish.calls.wire.FrameFields.bytes;
+import static dev.lanternfish.calls.wire.FrameFields.result;
+import static dev.lanternfish.calls.wire.FrameFields.text;
 
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
@@ -9,7 +11,6 @@ import dev.lanternfish.cluster.StatementLeases.Voucher;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
@@ -110,14 +111,6 @@ public final class Frames {
     }
   }
 
-  static void result(ByteBuf out, Result result) {
-    switch (result) {
-      case Result.Value(byte[] value) -> bytes(out, value);
-      case Result.Failure(Answer.Reason reason, String message) ->
-          text(text(out, reason.name()), message);
-    }
-  }
-
   /** Copies what it reads, so the message may be released. */
   public static List<Frame> read(ByteBuf message) {
     List<Frame> frames = new ArrayList<>();
@@ -153,12 +146,6 @@ public final class Frames {
       case HELD -> new Frame.Held(lane, in.readInt());
       case PONG -> new Frame.Pong();
     };
-  }
-
-  static Result result(ByteBuf in, boolean isValue) {
-    return isValue
-        ? new Result.Value(bytes(in))
-        : new Result.Failure(Answer.Reason.valueOf(text(in)), text(in));
   }
 
   private static void advance(ByteBuf out, @Nullable Advance advance) {
@@ -197,23 +184,5 @@ public final class Frames {
 
   private static CallKey key(ByteBuf in) {
     return new CallKey(in.readLong(), in.readLong(), in.readLong(), in.readLong());
-  }
-
-  private static ByteBuf bytes(ByteBuf out, byte[] bytes) {
-    return out.writeInt(bytes.length).writeBytes(bytes);
-  }
-
-  private static byte[] bytes(ByteBuf in) {
-    byte[] bytes = new byte[in.readInt()];
-    in.readBytes(bytes);
-    return bytes;
-  }
-
-  private static ByteBuf text(ByteBuf out, String text) {
-    return bytes(out, text.getBytes(UTF_8));
-  }
-
-  private static String text(ByteBuf in) {
-    return new String(bytes(in), UTF_8);
   }
 }

@@ -1,5 +1,8 @@
 package dev.lanternfish.calls.wire;
 
+import static dev.lanternfish.calls.wire.FrameFields.bytes;
+import static dev.lanternfish.calls.wire.FrameFields.result;
+
 import dev.lanternfish.gateway.provider.Result;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
@@ -85,7 +88,7 @@ final class PageFrames {
       if (answers.results()[i] instanceof Result.Value value) {
         out.writeBytes(value.bytes());
       } else {
-        Frames.result(out, answers.results()[i]);
+        result(out, answers.results()[i]);
       }
     }
   }
@@ -102,14 +105,8 @@ final class PageFrames {
       answers.ids()[i] = table.getInt(at + Integer.BYTES);
       answers.sources()[i] = SOURCES[table.getByte(at + 3 * Integer.BYTES)];
       answers.results()[i] =
-          length == ABSENT ? Frames.result(in, false) : new Result.Value(bytes(in, length));
+          length == ABSENT ? result(in, false) : new Result.Value(bytes(in, length));
     }
     return answers;
-  }
-
-  private static byte[] bytes(ByteBuf in, int length) {
-    byte[] bytes = new byte[length];
-    in.readBytes(bytes);
-    return bytes;
   }
 }
