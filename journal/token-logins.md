@@ -21,6 +21,7 @@ So a user without a password here is asked for one in the clear, over TLS, as LD
 - **Keys last five minutes, also in an outage.** Keeping them longer would let users in while the issuer is down, but also keep a stolen key alive for whoever can cut a coordinator off from it.
 - **A name must match exactly.** Lower-casing would admit addresses with capitals, but `sub` is case-sensitive, so two people could become one user.
 - **Eligibility is checked in the commit that changes the groups.** A token that names an administrator changes nothing.
+- **A token that leaves its groups out is refused.** An independent tester (a model) showed that Entra's marker for too many groups passed for none, and failed that user's schedules. A claim that is simply absent still means none, since issuers omit an empty list.
 - **The limit is 16 kB.** The protocol's messages stopped at 10,000 bytes and HTTP headers at 8 kB, which a token with 500 groups passes. Both were raised.
 
 ## Tests

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.access;
 
+import java.util.Objects;
+import java.util.Map;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.crypto.factories.DefaultJWSVerifierFactory;
@@ -119,7 +121,17 @@ record Issuer(String url, String audience, String userClaim, String groupsClaim,
         && String.valueOf(claims.getClaim("email_verified")).equals("false")) {
       return Optional.of("has an address that is not verified");
     }
+    if (leavesGroupsOut(claims)) {
+      return Optional.of("says that it leaves the user's groups out: have the issuer list fewer");
+    }
     return Optional.empty();
+  }
+
+  /** Entra says so if there are too many. Taking that for none would revoke the user's roles. */
+  private boolean leavesGroupsOut(JWTClaimsSet claims) {
+    return claims.getClaim(groupsClaim) == null
+        && ((claims.getClaim("_claim_names") instanceof Map<?, ?> elsewhere && elsewhere.containsKey(groupsClaim))
+            || (groupsClaim.equals("groups") && Objects.equals(claims.getClaim("hasgroups"), true)));
   }
 
   private Set<String> groups(JWTClaimsSet claims) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.access;
 
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nimbusds.jose.JOSEException;
@@ -37,6 +38,7 @@ class IssuerTest {
     EARLY,
     USER,
     UNVERIFIED,
+    GROUPS_ELSEWHERE,
     TYPE,
     OVERSIZED,
     UNSIGNED,
@@ -133,7 +135,8 @@ class IssuerTest {
             .claim(
                 "email_verified",
                 flaws.contains(Flaw.UNVERIFIED) ? pick(false, "false") : pick(null, true))
-            .claim("teams", pick("Analysts", Arrays.asList("analysts", 7, null)))
+            .claim("teams", flaws.contains(Flaw.GROUPS_ELSEWHERE) ? null : pick("Analysts", Arrays.asList("analysts", 7, null)))
+.claim("_claim_names", flaws.contains(Flaw.GROUPS_ELSEWHERE) ? Map.of("teams", "src1") : pick(null, Map.of("other", "src1")))
             .claim("note", "x".repeat(flaws.contains(Flaw.OVERSIZED) ? Issuer.LONGEST_TOKEN : 1))
             .build();
     if (flaws.contains(Flaw.UNSIGNED)) {
