@@ -30,4 +30,4 @@ So a user without a password here is asked for one in the clear, over TLS, as LD
 
 ## What is missing
 
-The console has no redirect, so its users paste a token. Claims inside other claims, as in Keycloak's `realm_access.roles`, need a mapper at the issuer. The fetch takes only Java's own proxy settings.
+The console has no redirect, so its users paste a token. Claims inside other claims, as in Keycloak's `realm_access.roles`, need a mapper at the issuer.

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.access;
 
+import dev.lanternfish.gateway.http.EnvironmentProxies;
 import com.google.common.base.CharMatcher;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.JSONObjectUtils;
@@ -38,6 +39,7 @@ final class Discovery {
     HttpClient http =
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
+            .proxy(new EnvironmentProxies(System.getenv()))
             .sslContext(trusting(issuer.caFile()))
             .build();
     try {
