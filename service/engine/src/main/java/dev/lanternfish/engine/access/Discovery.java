@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.access;
 
-import dev.lanternfish.gateway.http.EnvironmentProxies;
 import com.google.common.base.CharMatcher;
 import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.util.JSONObjectUtils;
+import dev.lanternfish.gateway.http.EnvironmentProxies;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;

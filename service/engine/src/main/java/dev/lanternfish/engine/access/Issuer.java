@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.access;
 
-import java.util.Objects;
-import java.util.Map;
 import com.nimbusds.jose.JOSEException;
 import com.nimbusds.jose.JWSAlgorithm;
 import com.nimbusds.jose.crypto.factories.DefaultJWSVerifierFactory;
@@ -18,6 +16,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -130,8 +130,10 @@ record Issuer(String url, String audience, String userClaim, String groupsClaim,
   /** Entra says so if there are too many. Taking that for none would revoke the user's roles. */
   private boolean leavesGroupsOut(JWTClaimsSet claims) {
     return claims.getClaim(groupsClaim) == null
-        && ((claims.getClaim("_claim_names") instanceof Map<?, ?> elsewhere && elsewhere.containsKey(groupsClaim))
-            || (groupsClaim.equals("groups") && Objects.equals(claims.getClaim("hasgroups"), true)));
+        && ((claims.getClaim("_claim_names") instanceof Map<?, ?> elsewhere
+                && elsewhere.containsKey(groupsClaim))
+            || (groupsClaim.equals("groups")
+                && Objects.equals(claims.getClaim("hasgroups"), true)));
   }
 
   private Set<String> groups(JWTClaimsSet claims) {

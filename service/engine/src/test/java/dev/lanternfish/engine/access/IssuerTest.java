@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.access;
 
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.nimbusds.jose.JOSEException;
@@ -22,6 +21,7 @@ import java.time.Instant;
 import java.util.Arrays;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -135,8 +135,16 @@ class IssuerTest {
             .claim(
                 "email_verified",
                 flaws.contains(Flaw.UNVERIFIED) ? pick(false, "false") : pick(null, true))
-            .claim("teams", flaws.contains(Flaw.GROUPS_ELSEWHERE) ? null : pick("Analysts", Arrays.asList("analysts", 7, null)))
-.claim("_claim_names", flaws.contains(Flaw.GROUPS_ELSEWHERE) ? Map.of("teams", "src1") : pick(null, Map.of("other", "src1")))
+            .claim(
+                "teams",
+                flaws.contains(Flaw.GROUPS_ELSEWHERE)
+                    ? null
+                    : pick("Analysts", Arrays.asList("analysts", 7, null)))
+            .claim(
+                "_claim_names",
+                flaws.contains(Flaw.GROUPS_ELSEWHERE)
+                    ? Map.of("teams", "src1")
+                    : pick(null, Map.of("other", "src1")))
             .claim("note", "x".repeat(flaws.contains(Flaw.OVERSIZED) ? Issuer.LONGEST_TOKEN : 1))
             .build();
     if (flaws.contains(Flaw.UNSIGNED)) {

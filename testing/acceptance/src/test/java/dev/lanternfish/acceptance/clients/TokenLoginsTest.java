@@ -48,7 +48,9 @@ class TokenLoginsTest {
           "busy", manyGroups(500),
           "busier", manyGroups(1000));
 
-  @AutoClose private static final TestCluster CLUSTER = TestCluster.start(1, 1);
+  @AutoClose
+  private static final TestCluster CLUSTER =
+      TestCluster.start(1, 1, shape -> shape, Map.of("no_proxy", "*", "NO_PROXY", "*"));
 
   @AutoClose private final Sql admin = CLUSTER.connect();
   @AutoClose private final HttpClient http = HttpClient.newHttpClient();
