@@ -38,14 +38,44 @@ The first row is too high, since an answer that awaits its replica looks unsent.
 | A coordinator says that it is alive from its network thread | A wait behind its sessions. Past 500 ms, the asker wrote to the log before each read |
 | Small queries' scans keep off crowded owners | Large scans leave those, which made them look idle |
 
+`bench coordinator --minio P --seed 5 --rows 100000 --quota 60000 --workers 24 --worker-memory 2g --coordinator-memory 2g --analysts 50 --warm-up 35 --seconds 12`, on 32 idle cores, in turn. The JVMs were young, so compiling is much of each figure.
+It has no scans, faults or stragglers, so it shows only the first four changes, and those together.
+
+| For each `LIMIT 100` | 8f0ab118 | 97472d12 |
+|---|---|---|
+| The coordinator's CPU, ms | 41.9, 33.0, 34.8 | 31.2, 28.7, 29.0 |
+| The workers', ms | 176, 143, 151 | 129, 122, 121 |
+| p99, s | 1.29, 1.25, 1.30 | 1.21, 1.27, 1.22 |
+
+The other counts above are arithmetic or come from the simulations. **No night was run on these changes, so their effect on its p99 is not known.**
+
 **The voucher for a lease** is the number of statements that had ended when the coordinator sent the calls. A holder whose renewals have covered all ends up to that number will hear of this one's.
 The simulation refuted my first version: an answer to a subscription that had since been dropped passed for knowledge of all earlier ends. A settlement can also overtake the calls, so an owner refuses an advance for 5 s after one.
+
+## On 108 machines
+A night at ea855421 had the account and none of the changes, and a table of 75,000 files. Between faults, `LIMIT 100` spent this:
+
+| Seconds | The middle fifth | p90 to p99 | The slowest 1% |
+|---|---|---|---|
+| The catalog | 0.27 | 2.33 | 7.76 |
+| Calls | 1.75 | 3.23 | 3.92 |
+| The audit | 0.14 | 0.42 | 0.28 |
+| The owners' last figures | 0.10 | 0.27 | 0.42 |
+| All else | 0.22 | 0.90 | 2.89 |
+
+So one machine had pointed elsewhere. Reading the catalog is a statement's first step and passes through several virtual threads, so it shows any queue for the coordinator's cores. That queue came whenever the 300 scans listed their files. Two things made it worse:
+
+- **Each statement decoded a new manifest for itself.** Statements that share a read of the catalog wake together, and all missed the cache. Decoding and summarizing manifests took 10% of a calm coordinator's samples. One now decodes for all.
+- **Each waiting statement had its own read open at the leader,** whose reply carries every entry since the asker's version, with its files. A process now has 16 open at most, and the rest share the next. This was found by reading.
+
+Neither gain was measured.
 
 ## A stopping worker
 It always drained for its full 25 s. Its piece waited for the one call in a hundred that takes 10 to 60 s, and an owner hedges a job's calls only once it has nothing else to send.
 After 2 s, such a worker now marks its open calls as urgent. In `StoppingAskerTest` its 1,000 calls then end within 8 s, for at most 30 hedges, and otherwise do not.
 
 ## What stands in the way
+- **Every statement reads the catalog from the store,** behind the feed's writes. Any process may write the log, so not even the leader can answer from memory.
 - **A query of 100 calls still visits nearly every owner,** and waits for the slowest to send, to replicate and to settle. One buyer would have to claim each key from its owner, or two queries would pay for one text.
 - **The coordinator's profile is flat.** With 12 owners, the largest parts besides the JIT were the store's client at 11%, planning at 6%, binding at 5% and owners' reports at 6%.
 - **An estimate is three plans in turn:** the count, the pilot and the sample. The pilot could be spared by running the sample at once, and again if too few rows served. That was not built.

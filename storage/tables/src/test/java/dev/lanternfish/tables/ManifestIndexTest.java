@@ -5,15 +5,20 @@ import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableScanner;
 import dev.lanternfish.tables.spi.SplitGroup;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.Executors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.FileScanTask;
@@ -22,7 +27,8 @@ import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 
 class ManifestIndexTest {
-  private final Warehouse warehouse = new Warehouse(new InMemoryStore());
+  private final InMemoryStore store = new InMemoryStore();
+  private final Warehouse warehouse = new Warehouse(store);
 
   @Test
   void itFindsTheFilesThatIcebergPlans() {
@@ -78,6 +84,29 @@ class ManifestIndexTest {
     assertThat(
             locations(warehouse.storage.metadata().index().named(table.metadata(), named).stream()))
         .hasSameElementsAs(named);
+  }
+
+  /** Each decoding makes its own objects. One that is overdue may be repeated, but not by all. */
+  @Test
+  void statementsThatMeetAManifestTogetherShareItsDecoding() throws Exception {
+    warehouse.create("id", column("id", SqlType.BIGINT));
+    warehouse.insert(LongStream.range(0, 400).mapToObj(id -> row(id)).toList());
+    var table = warehouse.table().metadata();
+    var cold = new Warehouse(store).storage.metadata().index();
+    int statements = 32;
+    var together = new CyclicBarrier(statements);
+    Callable<Object> firstFile =
+        () -> {
+          together.await();
+          return cold.matching(table, Expressions.alwaysTrue()).findFirst().orElseThrow().file();
+        };
+    Set<Object> decodings = Sets.newIdentityHashSet();
+    try (var threads = Executors.newCachedThreadPool()) {
+      for (var file : threads.invokeAll(Collections.nCopies(statements, firstFile))) {
+        decodings.add(file.get());
+      }
+    }
+    assertThat(decodings).hasSizeLessThan(6);
   }
 
   @Test

@@ -44,6 +44,8 @@ final class Follower {
   private final Watch watch;
   private final Map<UUID, OpenOffer> offers = new ConcurrentHashMap<>();
   private final Set<Colleague> suspects = ConcurrentHashMap.newKeySet();
+  private final LeaderReads<CatalogSnapshot> reads =
+      new LeaderReads<>(() -> leader().flatMap(this::readThrough));
 
   Follower(
       Colleagues colleagues,
@@ -86,7 +88,7 @@ final class Follower {
 
   /** A version with every commit acknowledged before the call, if a leader gives one in time. */
   Optional<CatalogSnapshot> read() {
-    return leader().flatMap(this::readThrough);
+    return reads.get();
   }
 
   private Optional<CatalogSnapshot> readThrough(Colleague leader) {

@@ -9,6 +9,7 @@ import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimaps;
 import com.google.common.collect.Multiset;
 import dev.lanternfish.store.Requests;
+import dev.lanternfish.tables.io.Flights;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -77,6 +78,10 @@ public final class ManifestIndex {
           .<Key, ManifestSummary>weigher(
               (key, summary) -> key.columns() + summary.files() * 2 * Integer.BYTES / COLUMN_BYTES)
           .build();
+
+  private final Flights<Key, List<DataFile>> dataFlights = new Flights<>();
+  private final Flights<Key, ListMultimap<String, DeleteFile>> deleteFlights = new Flights<>();
+  private final Flights<Key, ManifestSummary> summaryFlights = new Flights<>();
 
   ManifestIndex(MetadataFiles metadata) {
     this.metadata = metadata;
@@ -170,6 +175,7 @@ public final class ManifestIndex {
             manifest ->
                 cached(
                     deleteFiles,
+                    deleteFlights,
                     key(table, manifest),
                     () ->
                         Multimaps.index(
@@ -211,11 +217,15 @@ public final class ManifestIndex {
 
   private ManifestSummary summary(TableMetadata table, ManifestFile manifest) {
     return cached(
-        summaries, key(table, manifest), () -> ManifestSummary.of(table, files(table, manifest)));
+        summaries,
+        summaryFlights,
+        key(table, manifest),
+        () -> ManifestSummary.of(table, files(table, manifest)));
   }
 
   private List<DataFile> files(TableMetadata table, ManifestFile manifest) {
-    return cached(dataFiles, key(table, manifest), () -> read(table, manifest, DataFile.class));
+    return cached(
+        dataFiles, dataFlights, key(table, manifest), () -> read(table, manifest, DataFile.class));
   }
 
   private <F> List<F> read(TableMetadata table, ManifestFile manifest, Class<F> kind) {
@@ -230,8 +240,15 @@ public final class ManifestIndex {
     return CacheBuilder.newBuilder().concurrencyLevel(1).maximumWeight(columns);
   }
 
+  /** Statements that shared a read of the catalog meet a new manifest together, and one decodes. */
+  private static <V> V cached(
+      Cache<Key, V> cache, Flights<Key, V> flights, Key key, Supplier<V> load) {
+    V known = cache.getIfPresent(key);
+    return known != null ? known : flights.share(key, () -> loadUnlessCached(cache, key, load));
+  }
+
   /** Loads outside the cache's lock, so that a slow read holds up no other. */
-  private static <V> V cached(Cache<Key, V> cache, Key key, Supplier<V> load) {
+  private static <V> V loadUnlessCached(Cache<Key, V> cache, Key key, Supplier<V> load) {
     V value = cache.getIfPresent(key);
     if (value == null) {
       value = load.get();

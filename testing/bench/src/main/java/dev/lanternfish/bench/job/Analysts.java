@@ -9,6 +9,7 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.bench.job.AnalystQuestion.Kind;
 import dev.lanternfish.bench.session.RetryingSession;
 import dev.lanternfish.cli.demo.Sql;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -17,6 +18,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -34,6 +36,9 @@ final class Analysts {
   static final String PASSWORD = "benchmark-only";
 
   private static final int STATEMENTS_A_COMMIT = 50;
+
+  /** A login waits for the store, so a thousand in turn would take minutes. */
+  private static final int LOGINS_AT_ONCE = 20;
 
   /**
    * @param seconds retries included
@@ -152,7 +157,19 @@ final class Analysts {
       String user = "analyst" + i;
       sessions.add(
           new RetryingSession(() -> TimeNotice.askFor(rig.connect(user, PASSWORD)), retried));
-      sessions.getLast().call(Sql::connection);
+    }
+    for (List<RetryingSession> some : Lists.partition(sessions, LOGINS_AT_ONCE)) {
+      for (Future<?> login :
+          threads.invokeAll(
+              some.stream()
+                  .<Callable<Connection>>map(each -> () -> each.call(Sql::connection))
+                  .toList())) {
+        try {
+          login.get();
+        } catch (ExecutionException e) {
+          throw new SQLException("an analyst could not log in", e.getCause());
+        }
+      }
     }
     sessions.forEach(session -> users.add(threads.submit(() -> work(session))));
   }
