@@ -15,21 +15,24 @@ We suspected pieces left on crowded workers, and replayed pieces that came last.
 One owner sent about 130,000 requests beyond its share in those 70 s, and another 50,000. Both had taken over the shards of slow workers, minutes before, and with them their queues.
 Permits go by shards, and so do calls. So **an owner that was a minute behind stayed a minute behind,** and was lent nothing until the others ran dry. Every piece had rows in that queue, and stayed open for that minute too.
 
-The others ran dry six times before the rows had run out. By reading, that was a latch in `Backlog`. Asks that pile up at one owner do not count against an operator, up to four seconds of its own recent rate.
-One that passed this stopped asking, so its rate fell, and the bound with it. It stayed stopped until the late owner reached its asks. The others took its part of the quota, and whenever the last of those ended its piece, nobody was asking.
+The others ran dry six times before the rows had run out. We first put that down to a latch in `Backlog`: asks that pile up at one owner are allowed up to four seconds of an operator's own rate, so one that passes this slows down, and its bound with it.
+That is real, but the dips came back on one machine without it. A log of each operator showed **that nothing evened out their rates.** Each kept a second of its own departures queued, and got the quota by the length of that queue, so any rate was as stable as another.
+Of four pieces that began together, one had fallen to 15 calls a second, and had asked about 13,000 of its 100,000 rows when the others ended. The quota then idled while it doubled its queue, once in each round trip.
 
 The job then merged its 400 files of about 100,000 rows into 150 before it committed, which took about 2 s.
 
 ## What changed
 | Change | By itself |
 |---|---|
-| The leader lends to an owner by the length of its queue (`CatchUp`) | In the simulation at 4,000 requests/s, three of eight owners that were 60 s behind were within 4 s after 90 s, for 0.1 s of quota. Under a limit by the minute that cost 1.9 s for one owner, and under one on tokens 0.3 s for two |
+| The leader lends to an owner by the length of its queue (`CatchUp`) | In the simulation at 4,000 requests/s, three of eight owners that were 60 s behind were within 5 s after 90 s, for under 0.1 s of quota. Under a limit by the minute that cost 2.3 s for one owner, and under one on tokens 0.3 s for two |
 | The bound on piled-up asks is at least four even shares of the quota | The latch is gone in `BacklogTest` |
+| An operator of a job that is below its even share keeps a longer queue, by the root of the ratio, and up to 3 s | In the run above, without lending, the slowest piece had asked about 40,000 rows when the fastest had 97,000. Dips of 3 to 7 s had come in two of three runs, and did not in this one |
 | Files of 25,000 rows or more on average are left to the automatic merges | The same work, after the commit |
 
 ## What failed
 - **Taking a loan back from an owner that did not use it within 4 s.** Under a limit on tokens, a lender whose window is full has a second's credit, and frees nothing for over 5 s. The loan came and went for ever. It now stays while the borrower's own minute is full.
-- **Pulling each operator's queue towards its even share,** so that pieces would go at one rate. The share is only a guess, and embeddings then filled 176 of a request's 256 places. The uneven rates that we saw are explained by the latch, so this was dropped.
+- **Pulling every operator's queue towards its even share, from above too.** The share is only a guess, and embeddings then filled 176 of a request's 256 places. Queries also promise to leave only a second of calls behind.
+- **Showing the drift in a unit test.** Two operators on a simulated queue came to one rate even without the change. Only real nodes drifted, and we did not find which delay does it.
 
 ## A takeover
 The death of the leader, which ran the job, stopped its calls for 8.5 s. The store's counters divide that:
@@ -46,7 +49,7 @@ A call was looked up in the table before it was bought, so that a job never pays
 Such a call is now bought during the load (`Home.willLack`). Its outcome still waits for the table, so a wrong hint could cost a request, and never an answer.
 Taking over the old home's entries would spare the load too. That was not built, since the new run must forget those that were never recorded, and a mistake there gives a row two outcomes.
 
-**Not done: making pieces durable sooner.** A piece stays open until its slowest answer, up to a minute, and then for the next save. Hedging those would cost 1% of the quota all night. The replay costs under 3 s for each fault.
+**Not done: making pieces durable sooner.** A piece stays open until its slowest answer, up to a minute, and then for the next save. Hedging those would cost 1% of the quota all night. In that night the replays cost under 3 s for each fault.
 
 ## A deadline
 The job with a deadline of 300 s ended 306 s after its client began. Its entry dated from second 14, so by its own count it was on time. A deadline now counts from the statement's arrival.
@@ -54,7 +57,12 @@ The job with a deadline of 300 s ended 306 s after its client began. Its entry d
 Its batches were 94% answered at second 110. It waited for the three stalled ones until about 245, and its last pass then took 60 s, with a slow worker in it.
 Waiting that long could save at most 3% of the live price. So once four fifths are answered, a job now keeps time for a second pass.
 
+## Listings that stop a coordinator
+On a table of 75,000 files, every call of the cluster stopped for 12 s as 300 scans began. A later takeover took 12 s to plan. Each coordinator's virtual threads had all of its cores, and the leader wrote no ledger for 8 s.
+No profile was taken. By reading, each scan lists all files on a virtual thread, which is never preempted. Listings of over 10,000 files now take turns at half of the cores (`ListingTurns`).
+A carrier for each, as planning gets, would have left the node's other threads a hundredth of the cores.
+
 ## What stands in the way
 - **A lost worker still stops every open piece,** and the owners' queues go with them. That cost about 2 s on 104 machines. With no fresh rows left it costs more, since a replay meets its stored answers first: 1.1, 2.2 and 2.9 s in three kills on one machine.
-- **An owner that lacks cores cannot be helped by permits.** Its calls wait until it recovers or is found slow.
+- **An owner that lacks cores cannot be helped by permits.** Its calls wait until it recovers or is found slow. In a night whose hosts took up to half of some owners' cores, two stayed 30,000 and 110,000 calls behind. Moving shards by queues was not tried: a new owner must load its answers, and [that has cascaded](where-the-time-goes.md#after-them-at-2b32fb5e).
 - **A limit on tokens is used to about 94%,** since [open requests hold their most](token-limits.md#open-requests).

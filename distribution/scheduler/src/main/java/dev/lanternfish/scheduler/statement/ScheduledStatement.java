@@ -3,6 +3,7 @@ package dev.lanternfish.scheduler.statement;
 import dev.lanternfish.calls.StatementCalls;
 import dev.lanternfish.calls.outcomes.StatementOutcomes;
 import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
@@ -241,7 +242,10 @@ final class ScheduledStatement {
 
   /** A job's pieces are known by all of their scan's splits, so none of those is pruned. */
   private List<Split> listSplits(Scan scan) {
-    List<Split> all = node.storage().splits(scan);
+    List<Split> all;
+    try (var _ = CancellationCheck.begin(cancelled)) {
+      all = node.storage().splits(scan);
+    }
     return submitter.pieces().isPresent() ? all : node.storage().prune(scan, all);
   }
 

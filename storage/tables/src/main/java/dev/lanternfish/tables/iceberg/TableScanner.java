@@ -90,6 +90,7 @@ public final class TableScanner implements Scanner {
           .expireAfterAccess(Duration.ofMinutes(1))
           .<Scan, List<Split>>weigher((_, splits) -> splits.size())
           .build();
+  private final ListingTurns turns = new ListingTurns(Runtime.getRuntime().availableProcessors());
   private final MetadataFiles metadata;
   private final Function<ScanSource.Table, TableMetadata> tables;
   private final SnapshotFiles snapshots;
@@ -200,7 +201,7 @@ public final class TableScanner implements Scanner {
   @Override
   public List<Split> splits(Scan scan) {
     if (!readsAllOfManyFiles(scan)) {
-      List<Split> splits = listSplits(scan, plan(scan));
+      List<Split> splits = listInTurn(scan);
       if (splits.stream().mapToLong(Split::rows).sum() <= FEW_ROWS) {
         parquet.prefetchSmall(Lists.transform(splits, Split::file));
       }
@@ -209,10 +210,20 @@ public final class TableScanner implements Scanner {
     Scan unfiltered = new Scan(scan.source(), scan.columns(), null);
     List<Split> splits = wholeTables.getIfPresent(unfiltered);
     if (splits == null) {
-      splits = List.copyOf(listSplits(unfiltered, plan(unfiltered)));
+      splits = List.copyOf(listInTurn(unfiltered));
       wholeTables.put(unfiltered, splits);
     }
     return splits;
+  }
+
+  private List<Split> listInTurn(Scan scan) {
+    List<ManifestIndex.Candidate> manifests = manifests(scan);
+    if (manifests.isEmpty()) {
+      return listSplits(scan, plan(scan));
+    }
+    return turns.list(
+        manifests.stream().mapToLong(each -> each.summary().files()).sum(),
+        () -> listSplits(scan, manifests.stream().flatMap(each -> each.files().get())));
   }
 
   private List<Split> listSplits(Scan scan, Stream<FileScanTask> files) {
