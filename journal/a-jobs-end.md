@@ -26,7 +26,7 @@ The job then merged its 400 files of about 100,000 rows into 150 before it commi
 |---|---|
 | The leader lends to an owner by the length of its queue (`CatchUp`) | In the simulation at 4,000 requests/s, three of eight owners that were 60 s behind were within 5 s after 90 s, for under 0.1 s of quota. Under a limit by the minute that cost 2.3 s for one owner, and under one on tokens 0.3 s for two |
 | The bound on piled-up asks is at least four even shares of the quota | The latch is gone in `BacklogTest` |
-| An operator of a job that is below its even share keeps a longer queue, by the root of the ratio, and up to 3 s | In the run above, without lending, the slowest piece had asked about 40,000 rows when the fastest had 97,000. Dips of 3 to 7 s had come in two of three runs, and did not in this one |
+| An operator of a job that is below its even share keeps a longer queue, by the root of the ratio, up to 3 s and 2,048 more asks | In the run above, without lending, the slowest piece had asked about 40,000 rows when the fastest had 97,000. Dips of 3 to 7 s had come in two of three runs, and did not in this one |
 | Files of 25,000 rows or more on average are left to the automatic merges | The same work, after the commit |
 
 ## What failed

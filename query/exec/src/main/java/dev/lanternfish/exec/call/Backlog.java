@@ -36,6 +36,9 @@ final class Backlog {
   /** An operator of a job that is far below its even share keeps so many seconds of its asks. */
   private static final double LONGEST_QUEUE_SECONDS = 3;
 
+  /** One that goes faster than this allows lacks cores, and more waiting calls would cost more. */
+  private static final double MOST_TO_EVEN_OUT = 2048;
+
   /** With more than this of a second's requests unsent, it is the quota that holds them back. */
   private static final double LONG_QUEUE_SECONDS = 0.4;
 
@@ -207,7 +210,7 @@ final class Backlog {
   }
 
   private long target() {
-    long usual = Math.max(fewest, (long) (queueSeconds() * (recentlyPaid + lookUps())));
+    long usual = Math.max(fewest, (long) (recentlyPaid + toEvenOut() + lookUps()));
     return usual + Math.min(overflow, MOST_TARGETS_IN_OVERFLOW * Math.max(usual, (long) evenShare));
   }
 
@@ -216,10 +219,10 @@ final class Backlog {
    * nothing would even out their rates: some would come to a stop, and be left with all their rows
    * when the others end. See journal/a-jobs-end.md.
    */
-  private double queueSeconds() {
-    return ofJob
-        ? Math.clamp(Math.sqrt(evenShare / Math.max(1, recentlyPaid)), 1, LONGEST_QUEUE_SECONDS)
-        : 1;
+  private double toEvenOut() {
+    double seconds =
+        Math.clamp(Math.sqrt(evenShare / Math.max(1, recentlyPaid)), 1, LONGEST_QUEUE_SECONDS);
+    return ofJob ? Math.min((seconds - 1) * recentlyPaid, MOST_TO_EVEN_OUT) : 0;
   }
 
   private double lookUps() {

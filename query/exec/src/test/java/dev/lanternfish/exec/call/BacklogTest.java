@@ -138,6 +138,15 @@ class BacklogTest {
     assertThat((double) queue.size() / perSecond).isBetween(0.9 * seconds, 1.1 * seconds);
   }
 
+  @ParameterizedTest
+  @CsvSource({"false, 20000, 22700", "true, 0, 2700"})
+  void aJobThatCannotFillItsQuotaKeepsFewMoreAsks(boolean stored, int least, int most) {
+    backlog = new Backlog(owners, List.of(SITE), 200_000, 16, true);
+    pages = backlog.open(SITE, new Inbox().listener(0));
+    run(30, 20_000, stored);
+    assertThat(queue).hasSizeBetween(least, most);
+  }
+
   private long secondInWhich300GetStuck() {
     for (int i = 0; i < 300 && queue.pollLast() != null; i++) {
       stuck++;
