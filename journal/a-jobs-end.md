@@ -51,6 +51,13 @@ Taking over the old home's entries would spare the load too. That was not built,
 
 **Not done: making pieces durable sooner.** A piece stays open until its slowest answer, up to a minute, and then for the next save. Hedging those would cost 1% of the quota all night. In that night the replays cost under 3 s for each fault.
 
+### When no fresh row is left
+A night at full size had five faults that each ended every open piece, and then lost the job's coordinator. Only 6.8 of about 22 million finished rows were durable. The quota stayed under a quarter used for 30 s after the new run had dealt its first pieces, with idle coordinators.
+Twelve owners were reading stored answers page by page, and no owner had a queue, so hardly any new call was being asked.
+
+By reading, no fresh row was left. Each such fault moved all 32 open pieces to the line of lost units, though half of them had only read ahead. It also let the stage double its lanes, since a replay waits for no quota, and each lane holds two pieces.
+No counter confirms that. A piece that has only read ahead now stays fresh, and lanes are not added during a replay.
+
 ## A deadline
 The job with a deadline of 300 s ended 306 s after its client began. Its entry dated from second 14, so by its own count it was on time. A deadline now counts from the statement's arrival.
 

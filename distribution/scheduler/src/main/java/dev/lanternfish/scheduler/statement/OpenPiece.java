@@ -72,6 +72,14 @@ final class OpenPiece {
     return report().filter(Report.Task::exhausted).isPresent();
   }
 
+  /** Whether it was last seen to have read rows, and started none of them. */
+  boolean awaitsTurn() {
+    return report()
+        .map(Report.Task::funnel)
+        .filter(funnel -> funnel.reached() > 0 && funnel.started().rows() == 0)
+        .isPresent();
+  }
+
   /** Its lasting record, from its last report. */
   Piece finished(String stage, int resumes, Report report) {
     Report.Task task = report.tasks().getFirst();

@@ -121,7 +121,10 @@ final class PieceStage {
 
   /** Opens the pieces that have both a unit and a lane. The caller starts them. */
   List<OpenPiece> openPieces(List<Peer> nodes, Placement.Splits splits) {
-    breadth.observe(open.stream().flatMap(piece -> piece.report().stream()).toList());
+    // A replay waits for no quota, and more lanes would leave more pieces open for good.
+    boolean replays = open.stream().anyMatch(piece -> piece.line == Coverage.Line.LOST);
+    breadth.observe(
+        replays ? List.of() : open.stream().flatMap(piece -> piece.report().stream()).toList());
     takeBackFromSlowWorkers();
     int alreadyOpen = open.size();
     for (Coverage.Line line : Coverage.Line.values()) {
@@ -180,6 +183,16 @@ final class PieceStage {
         coverage.giveBack(piece.units, Coverage.Line.LOST);
       }
     }
+  }
+
+  /**
+   * Takes back a piece that will never finish. One that had only read ahead stays in its line, or a
+   * few faults would leave no fresh unit to fill the quota with. See journal/a-jobs-end.md.
+   */
+  void redo(OpenPiece piece) {
+    open.remove(piece);
+    boolean untouched = readsAhead && limited == null && piece.awaitsTurn();
+    coverage.giveBack(piece.units, untouched ? piece.line : Coverage.Line.LOST);
   }
 
   /** Under a LIMIT the units go in order, and every lost one comes before the fresh ones. */

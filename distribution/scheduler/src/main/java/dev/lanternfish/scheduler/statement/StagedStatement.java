@@ -331,7 +331,7 @@ final class StagedStatement implements Execution {
       return;
     }
     if (report.failure() instanceof AssignmentFailure failure) {
-      redo(stage, piece);
+      stage.redo(piece);
       onLost(stage, piece, failure);
     } else if (stage.calls) {
       piece.unsaved = new OpenPiece.Unsaved(report, requireNonNull(checkpoints).next());
@@ -351,18 +351,13 @@ final class StagedStatement implements Execution {
         return;
       } else if (epoch != statement.epoch().id()) {
         piece.placement.stop();
-        redo(stage, piece);
+        stage.redo(piece);
       } else if (piece.unsaved instanceof OpenPiece.Unsaved ended
           && (nothingFollows || ended.savedIn().getNow(0L) == epoch)) {
         onFinished(stage, piece, ended.lastReport());
       }
     }
     requireNonNull(checkpoints).saveIfDue(stage.waitsForSave());
-  }
-
-  private static void redo(PieceStage stage, OpenPiece piece) {
-    stage.open.remove(piece);
-    stage.coverage.giveBack(piece.units, Coverage.Line.LOST);
   }
 
   private void onFinished(PieceStage stage, OpenPiece open, Report report) {
