@@ -183,7 +183,10 @@ final class Accountant {
       }
     }
     sentPerSecond = total.sentPerSecond();
-    lending.review(demands, group.stream().mapToDouble(each -> each.sentPerSecond).sum());
+    lending.review(
+        demands,
+        CatchUp.suits(written.quota(), sentPerSecond, demands.size()),
+        group.stream().mapToDouble(each -> each.sentPerSecond).sum());
     turns.review(written.quota(), waits);
     reviewRefusals(total);
     tinyLimit.review(total, backoff.rate());

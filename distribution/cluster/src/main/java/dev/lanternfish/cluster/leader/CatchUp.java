@@ -3,6 +3,8 @@ package dev.lanternfish.cluster.leader;
 import com.google.common.math.Quantiles;
 import dev.lanternfish.cluster.leader.ControlLedger.Share;
 import dev.lanternfish.cluster.leader.Lending.Demand;
+import dev.lanternfish.cluster.protocol.QuotaLimit;
+import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.net.Peer;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -40,6 +42,9 @@ final class CatchUp {
 
   private static final int MOST_LENT_ONE_IN = 4;
 
+  /** The requests a second that each owner must send, under a limit by the minute. */
+  private static final double LEAST_RATE_BY_THE_MINUTE = 10;
+
   /**
    * What waits at an owner.
    *
@@ -52,6 +57,13 @@ final class CatchUp {
 
   /** Each owner's shortest queue since the last change. A burst is no reason to move permits. */
   private final Map<Peer, Long> lasting = new HashMap<>();
+
+  /** Where a minute holds few requests, a loan leaves gaps that come back in the next minutes. */
+  static boolean suits(Quota quota, double sentPerSecond, int owners) {
+    return sentPerSecond >= LEAST_RATE_BY_THE_MINUTE * owners
+        || QuotaLimit.ALL.stream()
+            .noneMatch(limit -> limit.isPerMinute() && limit.dealt(quota) < QuotaLimit.UNLIMITED);
+  }
 
   /** The parts that each owner has beyond those of its shards. They add up to 0. */
   Map<Peer, Integer> review(List<Demand> owners, double perSecond) {

@@ -50,7 +50,7 @@ final class Lending {
   /**
    * @param perSecond how many requests leave all the owners' queues, for any gateway
    */
-  void review(List<Demand> owners, double perSecond) {
+  void review(List<Demand> owners, boolean mayCatchUp, double perSecond) {
     Map<Peer, Integer> idle = new HashMap<>();
     Map<Peer, Integer> next = new HashMap<>();
     List<Peer> borrowers = new ArrayList<>();
@@ -74,7 +74,7 @@ final class Lending {
       next.put(borrowers.get(i), (spare + i) / borrowers.size());
     }
     idleReviews = idle;
-    Map<Peer, Integer> toCatchUp = catchUp.review(owners, perSecond);
+    Map<Peer, Integer> toCatchUp = catchUp.review(mayCatchUp ? owners : List.of(), perSecond);
     borrowed = borrowers.isEmpty() || spare == 0 ? toCatchUp : next;
   }
 }
