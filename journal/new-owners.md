@@ -41,6 +41,14 @@ With no other answers stored they take 0.8 to 1.1 s. Each of the 3,000 lies in a
 That merge of 40 million took 28 to 29 s, so the largest one, of 8 GB, would keep a core or more busy for about 90 s. A job at the target's rate also calls for a merge of a million answers every 16 s.
 Merges therefore go to workers that buy no answers, if there are any. What that gains was not measured.
 
+### On 108 machines
+
+The night with 1.2 billion answers ran at ea855421, which has none of this entry's changes. It read 50 GB of answers in 206,000 requests, and wrote 14 GB. `system.job_time` gave stored answers 13 s of the job's 804.
+One worker read 7.1 GB and wrote 5.4, which fits one merge of the largest runs that span all shards. The median worker read about 450 MB, since the faults made most workers an owner at some time, and the job was replayed twice. Counters by second do not tell those two apart.
+
+When one machine of the store lost its power, the count of scanned rows stood still for 60 s. Files' homes were suspected, but the logs show another cause. Four workers had that machine as their only endpoint, so each of the six running scans failed there and began again, twice.
+A streamed scan keeps no finished part. An endpoint that outlasts one machine would have spared that.
+
 ## Outcomes
 
 On 108 machines, a coordinator of 12 GB ran out of memory with over 230,000 reads of outcomes open, while a statement made 200,000 vectors. We have no dump, so the cause is from reading the code.
