@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNullElse;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.lanternfish.calls.answers.CacheNamespace;
+import dev.lanternfish.calls.outcomes.RangeReads.Range;
 import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -54,8 +55,6 @@ public final class OutcomeStorage {
       new Method<>("outcomes.read", Range.class, byte[].class, Duration.ofSeconds(30));
 
   record Content(String key, byte[] bytes) {}
-
-  record Range(String key, int offset, int length) {}
 
   private final ObjectStore store;
   private final Executor blocking;

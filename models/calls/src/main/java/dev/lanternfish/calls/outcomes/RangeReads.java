@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.outcomes;
 
-import dev.lanternfish.calls.outcomes.OutcomeStorage.Range;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +23,8 @@ final class RangeReads {
 
   /** Reading through a gap this small is quicker than another request. */
   private static final int BRIDGED_BYTES = 128 << 10;
+
+  record Range(String key, int offset, int length) {}
 
   private record Wanted(int offset, int end, CompletableFuture<byte[]> bytes) {}
 

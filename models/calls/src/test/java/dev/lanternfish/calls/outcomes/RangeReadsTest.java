@@ -2,7 +2,7 @@ package dev.lanternfish.calls.outcomes;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.lanternfish.calls.outcomes.OutcomeStorage.Range;
+import dev.lanternfish.calls.outcomes.RangeReads.Range;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
