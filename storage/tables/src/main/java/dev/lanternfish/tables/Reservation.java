@@ -10,13 +10,14 @@ import dev.lanternfish.store.catalog.Change;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Consumer;
 
 /**
  * A {@link CommitTurn} that is taken before the work, for a rewrite that updates keep overtaking.
- * Commits that remove rows of the table wait for it, and appends go on. Always close it.
+ * Commits that remove rows of its tables wait for it, and appends go on. Always close it.
  */
 public final class Reservation implements AutoCloseable {
   /** It is renewed while it is open, so a lost coordinator holds up writers for only so long. */
@@ -25,23 +26,23 @@ public final class Reservation implements AutoCloseable {
   final String holder = UUID.randomUUID().toString();
 
   private final Catalog catalog;
-  private final TableName table;
+  private final List<TableName> tables;
   private final CountDownLatch closed = new CountDownLatch(1);
 
-  private Reservation(Catalog catalog, TableName table) {
+  private Reservation(Catalog catalog, Set<TableName> tables) {
     this.catalog = catalog;
-    this.table = table;
+    this.tables = List.copyOf(tables);
   }
 
   /**
-   * Blocks while another has the table's turn.
+   * Takes all the tables at once. Blocks while another has a turn on any.
    *
    * @param longest after which it lapses, so that two which wait for each other go on
    * @param pause waits, and may throw
    */
   public static Reservation take(
-      Catalog catalog, TableName table, Duration longest, Consumer<Duration> pause) {
-    var reservation = new Reservation(catalog, table);
+      Catalog catalog, Set<TableName> tables, Duration longest, Consumer<Duration> pause) {
+    var reservation = new Reservation(catalog, tables);
     try {
       var _ = CommitTurn.await(() -> catalog.commit(reservation::takeOn), pause);
     } catch (SqlException e) {
@@ -56,12 +57,12 @@ public final class Reservation implements AutoCloseable {
   }
 
   private Change takeOn(CatalogSnapshot newest) {
-    CommitTurn.requireFree(newest, table, holder, true);
+    tables.forEach(table -> CommitTurn.requireFree(newest, table, holder, true));
     return until(Instant.now().plus(TERM));
   }
 
   private Change until(Instant end) {
-    return new CommitTurn(holder, Instant.now(), end, true).on(List.of(table));
+    return new CommitTurn(holder, Instant.now(), end, true).on(tables);
   }
 
   private void keepUntil(Instant end) {
@@ -70,11 +71,11 @@ public final class Reservation implements AutoCloseable {
           && Instant.now().isBefore(end)) {
         catalog.commit(
             newest ->
-                CommitTurn.isHeld(newest, table, holder)
+                tables.stream().allMatch(table -> CommitTurn.isHeld(newest, table, holder))
                     ? until(Comparators.min(end, Instant.now().plus(TERM)))
                     : Change.NONE);
       }
-      if (CommitTurn.isHeld(catalog.cached(), table, holder)) {
+      if (tables.stream().anyMatch(table -> CommitTurn.isHeld(catalog.cached(), table, holder))) {
         catalog.commit(newest -> CommitTurn.release(newest, holder));
       }
     } catch (SqlException _) {

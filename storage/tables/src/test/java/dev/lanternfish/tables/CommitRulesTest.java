@@ -183,7 +183,8 @@ class CommitRulesTest {
 
   @Test
   void aReservationHoldsUpChangesOfRowsUntilItsCommitButNoAppend() {
-    try (var reservation = Reservation.take(one.catalog, T, Duration.ofDays(1), _ -> fail());
+    try (var reservation =
+            Reservation.take(one.catalog, Set.of(T), Duration.ofDays(1), _ -> fail());
         Transaction own = one.tables.begin()) {
       other.commit(
           append -> {

@@ -19,11 +19,14 @@ import dev.lanternfish.sql.statement.UtilityStatement;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.Reservation;
+import dev.lanternfish.tables.TableName;
 import io.airlift.slice.Slice;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
@@ -40,7 +43,9 @@ final class Rerun {
 
   private static final int LEAST_ATTEMPTS = 3;
 
-  /** A VACUUM that has lost so often reserves its table, since any update beats it. */
+  /**
+   * A VACUUM that has lost so often reserves the tables that it lost on, since any update beats it.
+   */
   private static final int LOSSES_BEFORE_RESERVING = 2;
 
   private static final Duration SHORTEST_RESERVATION = Duration.ofSeconds(10);
@@ -132,6 +137,7 @@ final class Rerun {
   <T> T persist(
       TrackedStatement tracked, Supplier<T> step, Runnable restart, Function<Told, String> repeat) {
     long first = System.nanoTime();
+    Set<TableName> lostOn = new HashSet<>();
     Supplier<@Nullable Reservation> reserve = () -> null;
     for (int attempt = 1; ; attempt++) {
       long start = System.nanoTime();
@@ -152,11 +158,10 @@ final class Rerun {
         // At random, and about as long as an attempt takes, so that the losers do not meet again.
         long longest = Math.min(2 * (now - start), LONGEST_PAUSE.toNanos());
         tracked.pause(Duration.ofNanos(ThreadLocalRandom.current().nextLong(longest + 1)));
-        if (compacts
-            && attempt >= LOSSES_BEFORE_RESERVING
-            && e.race().orElse(null) instanceof ConflictException.Race lost) {
+        e.race().ifPresent(race -> lostOn.add(race.table()));
+        if (compacts && attempt >= LOSSES_BEFORE_RESERVING && !lostOn.isEmpty()) {
           Duration length = SHORTEST_RESERVATION.plusNanos(2 * (now - first));
-          reserve = () -> Reservation.take(catalog, lost.table(), length, tracked::pause);
+          reserve = () -> Reservation.take(catalog, lostOn, length, tracked::pause);
         }
       } finally {
         reservation = null;

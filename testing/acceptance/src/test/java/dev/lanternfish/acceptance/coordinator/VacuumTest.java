@@ -75,6 +75,7 @@ class VacuumTest {
   void itEndsBesideUpdatesThatNeverPauseAndLosesNoneOfThem() throws Exception {
     sql.run(
         "CREATE TABLE busy WITH (auto_optimize = 'off') AS SELECT n AS id, 0 AS seen, md5(n::text) AS body FROM generate_series(1, 300000) n");
+    sql.run("CREATE TABLE twin WITH (auto_optimize = 'off') AS TABLE busy");
     var updates = new AtomicInteger();
     var done = new AtomicBoolean();
     var updater =
@@ -82,7 +83,11 @@ class VacuumTest {
             () -> {
               try (Sql other = new Sql(cluster.nodes().connect(1 - leader))) {
                 while (!done.get()) {
-                  other.run("UPDATE busy SET seen = seen + 1 WHERE id = " + (1 + updates.get()));
+                  for (String table : List.of("busy", "twin")) {
+                    other.run(
+                        "UPDATE %s SET seen = seen + 1 WHERE id = %d"
+                            .formatted(table, 1 + updates.get()));
+                  }
                   updates.incrementAndGet();
                 }
                 return true;
@@ -90,7 +95,8 @@ class VacuumTest {
             });
     Thread.ofPlatform().start(updater);
     try {
-      for (String upkeep : List.of("VACUUM busy RETAIN '0 hours'", "OPTIMIZE busy")) {
+      for (String upkeep :
+          List.of("VACUUM busy RETAIN '0 hours'", "OPTIMIZE busy; OPTIMIZE twin")) {
         int before = updates.get();
         await().atMost(PATIENCE).until(() -> updates.get() > before + 1 || updater.isDone());
         sql.run(upkeep);
