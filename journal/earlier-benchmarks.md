@@ -366,7 +366,7 @@ These are from one run with 2 workers, on 8 cores of a busy machine.
 - **CPU.** The reference job should take 100 s, and takes about 240. Much of that is nine
   new JVMs each compiling the same code, which `job --warm` leaves out. A call, a stored answer and an embedding should each take 2.5 to 3 times less than at ab2ea7d3, and take 1.2 to 1.4 times less.
 - **[The whole table](#the-whole-table)** should be classified at 2 billion rows an hour, with the analysts' p99 at 3 s. It reached 1.53 billion and 7.6 s. Reading the sample takes a fifth of the time, and their longest waits fall in it.
-- **A refresh** after adding 0.1% should take under 1% of the first run. It does when that run takes over about three minutes; see [above](../docs/internals/benchmarks.md#the-nightly-pipeline).
+- **A refresh** after adding 0.1% should take under 1% of the first run. It does when that run takes over about three minutes; see [above](#the-nightly-pipeline).
 - **`ai_agg` of 40,000 tickets** should take 20 s. It waits for the slowest of 1,738 calls, and stragglers are hedged only after 9 s. In a simulation, 20 s takes 8% more calls.
 - **[Faults](#faults-on-fifteen-machines).** Kills every 30 s leave just under 95%.
   While a store node is slow or has just died, the job goes on, but a new statement can wait about 15 s for the catalog.
@@ -618,3 +618,29 @@ It starts PostgreSQL 16 from the tests' tools, and loads 2 million tickets from 
 | `INSERT` from a [catalog](../docs/guide/postgresql.md) | 4.0 s |
 | one `COPY` pipe between two psql, in binary | 8.1 s |
 | the same, in text | 19.5 s |
+
+## A pool of gateways
+
+By [this method](../docs/internals/benchmarks.md#a-pool-of-gateways). Three runs at 2cf40a1c, with all nodes and gateways on one otherwise idle 32-core AMD EPYC:
+
+| Seconds, each run | Useful use of the sum, submit to commit | Steady use of each gateway | Rows an hour | Cluster CPU, s |
+|---|---|---|---|---|
+| 187.7, 188.1, 185.9 | 94.2%, 94.0%, 95.1% | 97.7% to 99.3% | 291 to 294 million | 1,369, 1,292, 1,163 |
+
+## The vector index
+
+Single runs with one worker, on a 32-core AMD EPYC. Vectors have 384 numbers, and a search wants 10.
+
+| Made-up vectors, `vector_recall = 0.95` | Time | Recall | `./lanternfish bench vectors`, and |
+|---|--:|--:|---|
+| `CREATE INDEX` on 10 million | 76 s | | |
+| Search of those; a full scan takes 2.2 s | median 0.060 s, p99 0.087 s | 1.000 | |
+| Search of one row in 100 of a million, on eight busy cores | median 0.068 s, p99 0.12 s | 1.000, of 10 searches | `--rows 1000000 --checked 10 --where 'id % 100 = 0'` |
+| Near-duplicates among a million | 58 s | 1.000, of 100 pairs | `--rows 1000000 --duplicates 0.05` |
+
+Real embeddings are harder. These are 39,546 of all-MiniLM-L6-v2, of the texts of BANKING77 (PolyAI) and MultiDoGO (Amazon), given with `--embeddings FILE`:
+
+| `vector_recall` | 0.8 | 0.95 |
+|---|--:|--:|
+| Recall of 100 searches for other texts | 0.983 | 1.000 |
+| Recall of 4,232 pairs within a cosine distance of 0.1 | 0.976 | 0.991 |

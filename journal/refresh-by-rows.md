@@ -37,4 +37,4 @@ A refresh of only failed rows would have broken `max_model_failure_rate`, so the
 
 The first build always found stale rows by comparing the view with what was left of each first file that had lost rows, packed 64 to a word. The planner cannot know how few words there are, so it shuffled the view, through staged files.
 After 1,000 edits of 40 million rows that took 22 s, where creating the view took 70 s. Now a scan can give just the rows that are marked as deleted, and the view is joined to those. The comparison remains for files that were rewritten before the refresh, and stages nothing.
-[Benchmarks](../docs/internals/benchmarks.md#the-nightly-pipeline) has the present figures.
+[Benchmarks](earlier-benchmarks.md#the-nightly-pipeline) has the present figures.

@@ -1,6 +1,6 @@
 # A vector index that only proposes rows
 
-**Problem.** An exact search reads every vector, 1.5 GB for a million of 384 numbers, and near-duplicates try every pair. [The figures](../docs/internals/vector-index.md#figures) have the result.
+**Problem.** An exact search reads every vector, 1.5 GB for a million of 384 numbers, and near-duplicates try every pair. [The figures](earlier-benchmarks.md#the-vector-index) have the result.
 All times here are single runs on eight cores of an overloaded machine.
 
 ## Where it plugs in
