@@ -1,5 +1,6 @@
 package dev.lanternfish.expr.library;
 
+import com.google.common.base.Ascii;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.CharMatcher;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 /** LIKE and ILIKE, matched on UTF-8 bytes without backtracking past a {@code %}. */
 final class Like {
   private static final int ANY_CHARACTER = 256;
+
+  /** Without regard to case, a place is compared byte by byte, and no cancel can stop that. */
+  private static final int MOST_SOUGHT_BYTES = 32;
 
   /** The lower cases of characters beyond ASCII. They include those of İ and the Kelvin sign. */
   private static final CharMatcher FOLDED_FROM_AFAR =
@@ -216,7 +220,7 @@ final class Like {
   private static Stream<Slice> asciiParts(Slice literal) {
     return Splitter.on(FOLDED_FROM_AFAR)
         .splitToStream(literal.toStringUtf8())
-        .map(Slices::utf8Slice);
+        .map(part -> Slices.utf8Slice(Ascii.truncate(part, MOST_SOUGHT_BYTES, "")));
   }
 
   private Slice fold(Slice text) {
