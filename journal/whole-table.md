@@ -103,6 +103,18 @@ Two billion rows make 20,000 pieces. Reading the coordinator's code for that siz
 
 Compilers had 42% of a worker's samples meanwhile. The steps do not grow with the table, apart from the scans, so they matter to 40 million rows and not to 2 billion.
 
+On 32 cores, 4 million rows ran in turn with the old code. The host was busy, so the first run of each was stopped at 75 s, loading included. The later commit also has a new call path.
+
+| Seconds | 89e2057c | 931cfa32 |
+|---|---|---|
+| Until the first request | 5.0, 4.7 | 3.9, 2.9 |
+| From then until the pass, about | 6, 5 | 5, 6 |
+| From the last request to the commit | 1.2, 1.2 | 0.9, 0.9 |
+| In all | 29.4, 26.6 | **31.6, 39.8** |
+| CPU | 306, 293 | 282, 339 |
+
+So the whole job was slower. Both later runs ended with 7 s of under 600 requests a second, where the earlier ones had 3. One run of each on a million rows showed 4 and 3, and the cause was not found. 40 million rows were not run.
+
 | Way to overlap them | Why it was not built |
 |---|---|
 | Start the pass while learning | Every row that it reached would be paid for. Reading ahead alone gains one piece a worker |

@@ -1,8 +1,8 @@
 package dev.lanternfish.expr.library;
 
-import com.google.common.base.Ascii;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.base.Ascii;
 import com.google.common.base.CharMatcher;
 import com.google.common.base.Splitter;
 import com.google.common.primitives.Bytes;
