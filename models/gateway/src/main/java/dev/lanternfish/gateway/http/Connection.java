@@ -22,9 +22,6 @@ interface Connection {
 
     Duration deliveryTimeout();
 
-    /** Whether the gateway has a {@code max_in_flight}. */
-    boolean limitsSlots();
-
     Habits habits();
 
     ReplyRoom room();

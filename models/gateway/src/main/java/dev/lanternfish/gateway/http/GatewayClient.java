@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.base.Throwables;
 import com.sun.management.UnixOperatingSystemMXBean;
 import dev.lanternfish.core.model.Gateway;
-import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.net.Timers;
 import dev.lanternfish.net.Transport;
 import io.netty.channel.EventLoop;
@@ -64,7 +63,6 @@ public final class GatewayClient implements AutoCloseable {
   private final ReplyRoom room = new ReplyRoom();
   private final Reconnects reconnects = new Reconnects();
   private final FailureRuns failures = new FailureRuns();
-  private final boolean limitsSlots;
   private final Duration timeout;
   private final Duration deliveryTimeout;
   private final Runnable onReady;
@@ -114,7 +112,6 @@ public final class GatewayClient implements AutoCloseable {
     this.loop = transport.group().next();
     readers = new ReplyReaders(loop, ReplyReaders.SHARED);
     this.timeout = gateway.timeout();
-    limitsSlots = gateway.quota().maxInFlight() != Quota.NONE;
     this.deliveryTimeout = deliveryTimeout;
     this.onReady = onReady;
     connector = new Connector(transport, gateway, environment, deliveryTimeout, new Pool());
@@ -426,11 +423,6 @@ public final class GatewayClient implements AutoCloseable {
     @Override
     public Duration deliveryTimeout() {
       return deliveryTimeout;
-    }
-
-    @Override
-    public boolean limitsSlots() {
-      return limitsSlots;
     }
 
     @Override

@@ -43,10 +43,6 @@ final class Http2Connection extends Http2FrameAdapter implements Connection {
   private static final int RECEIVE_WINDOW = 1 << 30;
 
   private static final int BUSY_STREAMS = 128;
-
-  /** So many are enough while PINGs follow one another, unless a request waits for their slots. */
-  private static final int STEADY_STREAMS = 16;
-
   private static final long LONGEST_REST = TimeUnit.MILLISECONDS.toNanos(20);
   private static final int LATENCIES_PER_REST = 16;
   private static final int LAST_STREAM_ID = Integer.MAX_VALUE - 2;
@@ -172,7 +168,7 @@ final class Http2Connection extends Http2FrameAdapter implements Connection {
    * connection reads them together with the answer to its next PING, or after a short rest.
    */
   private void rest() {
-    if (isBusy() && !pings.isOpen() && channel.config().isAutoRead()) {
+    if (streams.size() >= BUSY_STREAMS && !pings.isOpen() && channel.config().isAutoRead()) {
       channel.config().setAutoRead(false);
       restEnd.cancel(false);
       restEnd =
@@ -180,13 +176,6 @@ final class Http2Connection extends Http2FrameAdapter implements Connection {
               .eventLoop()
               .schedule(() -> channel.config().setAutoRead(true), restNanos, TimeUnit.NANOSECONDS);
     }
-  }
-
-  private boolean isBusy() {
-    return streams.size() >= BUSY_STREAMS
-        || (streams.size() >= STEADY_STREAMS
-            && !pool.limitsSlots()
-            && System.nanoTime() - lastPingAt < LONGEST_REST);
   }
 
   private void hangUp(int id) {
