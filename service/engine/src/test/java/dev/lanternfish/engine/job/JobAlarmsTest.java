@@ -53,7 +53,10 @@ class JobAlarmsTest {
   }
 
   private void awaitEnd() {
-    await().atMost(Duration.ofMinutes(1)).until(() -> !node.job("j").isRunning());
+    await().atMost(Duration.ofMinutes(1)).until(() -> {
+      node.reconcile();
+      return !node.job("j").isRunning();
+    });
   }
 
   @Test
@@ -120,7 +123,6 @@ class JobAlarmsTest {
         };
     node.catalog.commit(limit::changeOf);
     node.takeOver("j");
-    node.reconcile();
     awaitEnd();
     assertThat(savedAt(0)).containsExactly(Event.FAILED);
   }

@@ -70,6 +70,9 @@ class PipelineSimulationTest {
   private final Set<String> knownRuns = new HashSet<>();
   private final List<String> history = new ArrayList<>();
 
+  /** All ticks that the real clock has set are due by then. */
+  private final Year firstYear = Year.now(ZoneOffset.UTC).plusYears(3);
+
   private Random random = new Random(0);
   private int generation;
   private int statements;
@@ -234,8 +237,8 @@ class PipelineSimulationTest {
   }
 
   private Instant now() {
-    return Year.now(ZoneOffset.UTC)
-        .plusYears(3 + model.year)
+    return firstYear
+        .plusYears(model.year)
         .atDay(100)
         .atStartOfDay()
         .toInstant(ZoneOffset.UTC);

@@ -213,9 +213,9 @@ public final class ScriptedCoordinator implements AutoCloseable {
     change(name, job -> job.runningOn(rpc.self()));
   }
 
-  /** Starts and stops its runs, as the catalog now says. */
+  /** Starts and stops its runs, as the catalog now says. Repeat it until that shows. */
   void reconcile() {
-    rpc.call(rpc.self(), Jobs.CHANGED, "").join();
+    var _ = rpc.call(rpc.self(), Jobs.CHANGED, "").exceptionally(_ -> false).join();
   }
 
   boolean hasStartedAPlan() {
