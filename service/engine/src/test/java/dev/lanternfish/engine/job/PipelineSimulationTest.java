@@ -141,6 +141,11 @@ class PipelineSimulationTest {
     } else {
       change(name);
     }
+    noteOwnChanges();
+  }
+
+  /** The model has these already. */
+  private void noteOwnChanges() {
     readVersion = other.catalog.snapshot().version();
     catalog().list(JobEntry.KEYSPACE).forEach(run -> knownRuns.add(run.queryId()));
   }
@@ -154,10 +159,7 @@ class PipelineSimulationTest {
         List<String> after = random.nextInt(6) == 0 ? List.of() : someSteps();
         execute("ALTER JOB %s %s".formatted(name, trigger(after)), model.follow(name, after));
       }
-      case 15, 16, 17, 18 ->
-          execute(
-              "ALTER JOB %s AS %s".formatted(name, sql(++statements)),
-              model.replaceStatement(name, statements));
+      case 15, 16, 17, 18 -> replaceStatement(name);
       case 19 -> pauseAll(random.nextBoolean());
       default -> execute("RUN JOB " + name, model.run(name));
     }
@@ -253,7 +255,11 @@ class PipelineSimulationTest {
         gated.coordinator.startScheduledJobs(InstantSource.fixed(now())).exceptionally(_ -> null);
     GATE.remove();
     CompletableFuture.anyOf(poll, closed.reached()).join();
-    for (int i = random.nextInt(5); i > 0; i--) {
+    model.steps.keySet().stream()
+        .filter(model::mayStart)
+        .toList()
+        .forEach(this::outdateHeldStart);
+    for (int i = random.nextInt(4); i > 0; i--) {
       if (random.nextInt(3) == 0) {
         poll(other);
       } else {
@@ -268,6 +274,30 @@ class PipelineSimulationTest {
     if (crashes) {
       crash(false);
     }
+  }
+
+  /** Random actions seldom leave a step due, and yet with another statement or newer inputs. */
+  private void outdateHeldStart(String name) {
+    List<String> after = model.step(name).after;
+    int choice = random.nextInt(4);
+    if (choice == 0) {
+      replaceStatement(name);
+    } else if (choice == 1 && !after.isEmpty()) {
+      String upper = after.getFirst();
+      execute("CANCEL JOB " + name, model.cancel(name));
+      execute("RUN JOB " + upper, model.run(upper));
+      if (model.isRunning(upper)) {
+        end(upper, true);
+      }
+      execute("RESUME JOB " + name, model.resume(name));
+    }
+    noteOwnChanges();
+  }
+
+  private void replaceStatement(String name) {
+    execute(
+        "ALTER JOB %s AS %s".formatted(name, sql(++statements)),
+        model.replaceStatement(name, statements));
   }
 
   private void poll(ScriptedCoordinator coordinator) {
