@@ -72,6 +72,7 @@ A quarantine notes which version the table had loaded, and holds only while that
 `PipelineSimulationTest` runs random graphs on two real coordinators. It holds a start between its check and its commit, meanwhile changes the graph or lets the other
 coordinator overtake it, and sometimes crashes it. Each start in the log is compared with the model. `-Dseeds=100` runs more.
 Of seven planted mistakes, it first missed the three in the checks of a start's commit, since random actions seldom leave a held step due. It now outdates such starts on purpose, and catches all seven.
+On real processes, a graph of 25 steps ran 8 times, each with a `kill -9` at a random moment: 5 of one coordinator, and 3 of all nodes. Every step ran once each time, and saw the one before it.
 
 `QuarantineTest` cuts files off and flips their bits, in each format and packing, and expects a quarantine exactly when a plain read of that file fails. It found that
 the xz decoder reports damage from `available()`, which had passed for a fault of the node.

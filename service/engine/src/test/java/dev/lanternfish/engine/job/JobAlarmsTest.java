@@ -53,10 +53,13 @@ class JobAlarmsTest {
   }
 
   private void awaitEnd() {
-    await().atMost(Duration.ofMinutes(1)).until(() -> {
-      node.reconcile();
-      return !node.job("j").isRunning();
-    });
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(
+            () -> {
+              node.reconcile();
+              return !node.job("j").isRunning();
+            });
   }
 
   @Test

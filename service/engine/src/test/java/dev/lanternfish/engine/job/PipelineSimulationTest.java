@@ -239,11 +239,7 @@ class PipelineSimulationTest {
   }
 
   private Instant now() {
-    return firstYear
-        .plusYears(model.year)
-        .atDay(100)
-        .atStartOfDay()
-        .toInstant(ZoneOffset.UTC);
+    return firstYear.plusYears(model.year).atDay(100).atStartOfDay().toInstant(ZoneOffset.UTC);
   }
 
   private void pollAndInterfere() {
@@ -255,10 +251,7 @@ class PipelineSimulationTest {
         gated.coordinator.startScheduledJobs(InstantSource.fixed(now())).exceptionally(_ -> null);
     GATE.remove();
     CompletableFuture.anyOf(poll, closed.reached()).join();
-    model.steps.keySet().stream()
-        .filter(model::mayStart)
-        .toList()
-        .forEach(this::outdateHeldStart);
+    model.steps.keySet().stream().filter(model::mayStart).toList().forEach(this::outdateHeldStart);
     for (int i = random.nextInt(4); i > 0; i--) {
       if (random.nextInt(3) == 0) {
         poll(other);
