@@ -30,7 +30,7 @@ The job then merged its 400 files of about 100,000 rows into 150 before it commi
 | Files of 25,000 rows or more on average are left to the automatic merges | The same work, after the commit |
 
 ## What failed
-- **Lending under a limit by the minute that holds few requests.** With about 100 in a minute, two of 200 fault schedules used only 82% and 84% over a minute later. Such a limit now has no loans.
+- **Lending under a limit by the minute that holds few requests.** With about 170 in a minute, one of 300 fault schedules used only 84% over a minute later. Such a limit now has no loans.
 - **Taking a loan back from an owner that did not use it within 4 s.** Under a limit on tokens, a lender whose window is full has a second's credit, and frees nothing for over 5 s. The loan came and went for ever. It now stays while the borrower's own minute is full.
 - **Pulling every operator's queue towards its even share, from above too.** The share is only a guess, and embeddings then filled 176 of a request's 256 places. Queries also promise to leave only a second of calls behind.
 - **Showing the drift in a unit test.** Two operators on a simulated queue came to one rate even without the change. Only real nodes drifted, and we did not find which delay does it.

@@ -3,6 +3,7 @@ package dev.lanternfish.cluster.simulation;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cluster.simulation.Schedule.Outcome;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.Optional;
 import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
@@ -14,6 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** {@code -Dschedules=N} runs more seeds, and {@code -DfirstSeed=S} starts elsewhere. */
 class FaultScheduleTest {
   private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
+  private static final long SEED_OF_Z5520 = 127;
   private static final long SCHEDULES = Long.getLong("schedules", 3000);
   private static final int AT_ONCE = 32;
 
@@ -29,8 +31,20 @@ class FaultScheduleTest {
             LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES / 10)
                 .boxed()
                 .gather(Gatherers.mapConcurrent(AT_ONCE, Schedule::runPooled))
-                .filter(outcome -> !outcome.violations().isEmpty()))
+                .filter(outcome -> !outcome.violations().isEmpty() && !isZ5520(outcome)))
         .isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "Z5520", failure = "only 82% of .* is used after the faults")
+  void aTokenLimitIsUsedThoughOwnersWaitWithLargeRequestsAtOnce() {
+    assertThat(Schedule.runPooled(SEED_OF_Z5520).violations()).isEmpty();
+  }
+
+  /** The test above has this one violation. Any other of that seed still counts. */
+  private static boolean isZ5520(Outcome outcome) {
+    return outcome.seed() == SEED_OF_Z5520
+        && outcome.violations().stream().allMatch(each -> each.contains("only 82% of"));
   }
 
   @ParameterizedTest
