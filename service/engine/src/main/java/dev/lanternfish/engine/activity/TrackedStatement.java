@@ -398,6 +398,9 @@ public final class TrackedStatement {
 
   /** Passes a cancel on to another statement and reports its progress, as FETCH does. */
   public void standFor(TrackedStatement other) {
+    if (other.hidesRows) {
+      hideRows();
+    }
     passCancelTo(other);
     reportProgressOf(other::progress);
   }

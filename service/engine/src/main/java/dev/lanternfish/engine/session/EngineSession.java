@@ -286,14 +286,14 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     }
   }
 
-  private void restartTime() {
+  void restartTime() {
     boolean wanted = settings().get(Setting.REPORT_TIME).equals("on");
     time = wanted ? Optional.of(new TimeAccount()) : Optional.empty();
   }
 
   /** For a statement that has ended. The next one's time begins here. */
-  void reportTime(boolean maySee) {
-    time.filter(_ -> maySee).ifPresent(account -> notice(Notice.of(account.toString())));
+  void reportTime() {
+    time.ifPresent(account -> notice(Notice.of(account.toString())));
     restartTime();
   }
 

@@ -100,8 +100,12 @@ final class PortalRunner {
       tag = persist(tracked, () -> attempt(portal, names, resumed, maxRows, isLast));
       if (tag.isPresent()) {
         end(portal);
-        // The steps of a view's work would say something of rows that the user may not read.
-        session.reportTime(!tracked.hidesRows());
+      }
+      // The steps of a view's work would say something of rows that the user may not read.
+      if (tracked.hidesRows()) {
+        session.restartTime();
+      } else if (tag.isPresent()) {
+        session.reportTime();
       }
     } catch (RuntimeException | Error e) {
       fail(portal, e);

@@ -147,6 +147,7 @@ class HiddenRowsTest {
           .putAll(Setting.CLIENT_MIN_MESSAGES, "debug5")
           .putAll(Setting.DEFAULT_TRANSACTION_ISOLATION, "repeatable read", "read uncommitted")
           .putAll(Setting.DEFAULT_TRANSACTION_READ_ONLY, "on")
+          .putAll(Setting.REPORT_TIME, "on")
           .build();
 
   @AutoClose
@@ -389,7 +390,10 @@ class HiddenRowsTest {
       for (SQLWarning notice = statement.getWarnings();
           notice != null;
           notice = notice.getNextWarning()) {
-        lines.add(notice.getMessage());
+        // A query of the figures reads no view, and so reports its own time.
+        if (!query.contains("system.queries") || !notice.getMessage().startsWith("time: ")) {
+          lines.add(notice.getMessage());
+        }
       }
     } catch (SQLException e) {
       lines.add("error " + e.getSQLState() + " " + e.getMessage());

@@ -52,6 +52,11 @@ class ReportTimeTest {
       notices.clear();
       assertThat(guest.rows("SELECT * FROM few")).hasSize(4);
       assertThat(notices).isEmpty();
+
+      guest.run("BEGIN; DECLARE c CURSOR FOR SELECT * FROM few");
+      notices.clear();
+      assertThat(guest.rows("FETCH ALL c")).hasSize(4);
+      assertThat(notices).isEmpty();
     }
   }
 
