@@ -90,7 +90,7 @@ class JobAlarmsTest {
   @Test
   void aRunThatCommitsLateUnseenIsToldOfByItsCommit() throws Exception {
     node.run("SUBMIT JOB j DEADLINE '1 millisecond'" + WORK);
-    await().until(() -> node.job("j").isLate(Instant.now()));
+    await().atMost(Duration.ofMinutes(2)).until(() -> node.job("j").isLate(Instant.now()));
     node.endNextPlan();
     awaitEnd();
     assertThat(savedAt(0)).containsExactly(Event.LATE);

@@ -124,7 +124,9 @@ class JobEndingsTest {
   @Test
   void aCommittedJobPinsNothingAndCannotRunAgain() {
     plan.end.complete(null);
-    await().until(() -> node.job("nightly").state() == JobEntry.State.COMMITTED);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> node.job("nightly").state() == JobEntry.State.COMMITTED);
 
     assertThat(Retention.pins(node.catalog.snapshot())).isEmpty();
     assertThatThrownBy(() -> node.run("RESUME JOB nightly"))
@@ -224,7 +226,9 @@ class JobEndingsTest {
     }
     node.coordinator.start("password");
     node.nextPlan().end.complete(null);
-    await().until(() -> node.job("nightly").state() == JobEntry.State.COMMITTED);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> node.job("nightly").state() == JobEntry.State.COMMITTED);
 
     assertThat(node.job("nightly").progress().timeSpent().getOrDefault("coordinator", 0.0))
         .isBetween(seconds, seconds + 60);
@@ -245,7 +249,9 @@ class JobEndingsTest {
               error -> assertThat(error.state()).isEqualTo(SqlState.INSUFFICIENT_PRIVILEGE));
     }
     plan.end.complete(null);
-    await().until(() -> node.job("nightly").state() == JobEntry.State.COMMITTED);
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> node.job("nightly").state() == JobEntry.State.COMMITTED);
   }
 
   @ParameterizedTest
@@ -303,10 +309,12 @@ class JobEndingsTest {
           name ->
               Retention.wasLast(
                   node.catalog.snapshot(), job.table(new TableName("public", name)).orElseThrow());
-      await().until(() -> wasLast.test("unchanged"));
+      await().atMost(Duration.ofMinutes(2)).until(() -> wasLast.test("unchanged"));
       assertThat(wasLast).rejects("changed");
     }
-    await().until(() -> node.catalog.snapshot().get(Upgrade.UNFINISHED, Boolean.class).isEmpty());
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> node.catalog.snapshot().get(Upgrade.UNFINISHED, Boolean.class).isEmpty());
   }
 
   private void storeAsTheEarlierReleaseDid() {

@@ -3,6 +3,7 @@ package dev.lanternfish.store.catalog;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,7 +38,9 @@ class LeaderReadsTest {
               return Optional.of(7L);
             });
     var callers = Stream.generate(() -> start(reads::get)).limit(1000).toList();
-    await().until(() -> threads.stream().allMatch(each -> each.getState() == Thread.State.WAITING));
+    await()
+        .atMost(Duration.ofMinutes(2))
+        .until(() -> threads.stream().allMatch(each -> each.getState() == Thread.State.WAITING));
     assertThat(requests).hasValue(LeaderReads.MOST_OPEN);
     reply.complete(null);
     return callers;

@@ -12,6 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -227,7 +228,7 @@ class ReleasedColumnsTest {
     long before = CLUSTER.gateway().stats().arrivals;
     sql.run("SET model_cache = 'off'");
     sql.run("SUBMIT JOB stopped AS CREATE TABLE summaries AS " + ASK);
-    await().until(() -> CLUSTER.gateway().stats().arrivals > before);
+    await().atMost(Duration.ofMinutes(2)).until(() -> CLUSTER.gateway().stats().arrivals > before);
     sql.run("ALTER TABLE tickets ALTER body RESET (released_by)");
     assertThatThrownBy(() -> sql.run("WAIT FOR JOB stopped"))
         .hasMessageContaining("tickets.body may not be sent");

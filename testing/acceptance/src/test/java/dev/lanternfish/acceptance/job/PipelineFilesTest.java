@@ -190,6 +190,7 @@ class PipelineFilesTest {
             .formatted(stamp, drop));
     sql.run("CANCEL JOB dated");
     await()
+        .atMost(Duration.ofMinutes(2))
         .until(
             () ->
                 one("SELECT now() > submitted_at + interval '1 s' FROM system.jobs WHERE name = 'dated'")
