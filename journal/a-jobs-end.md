@@ -26,8 +26,18 @@ The job then merged its 400 files of about 100,000 rows into 150 before it commi
 |---|---|
 | The leader lends to an owner by the length of its queue (`CatchUp`) | In the simulation at 4,000 requests/s, three of eight owners that were 60 s behind were within 5 s after 90 s, for under 0.1 s of quota. Under a limit by the minute that cost 2.3 s for one owner, and under one on tokens 0.3 s for two |
 | The bound on piled-up asks is at least four even shares of the quota | The latch is gone in `BacklogTest` |
-| An operator of a job that is below its even share keeps a longer queue, by the root of the ratio, up to 3 s and 2,048 more asks | In the run above, without lending, the slowest piece had asked about 40,000 rows when the fastest had 97,000. Dips of 3 to 7 s had come in two of three runs, and did not in this one |
+| An operator of a job that is below its even share keeps a longer queue, by the root of the ratio, up to 3 s and 2,048 more asks | In the run below, without lending, the slowest piece had asked about 40,000 rows when the fastest had 97,000. Dips of 3 to 7 s had come in two of three runs, and did not in this one |
 | Files of 25,000 rows or more on average are left to the automatic merges | The same work, after the commit |
+
+The run is `bench job --submit --workers 8 --rows 400000 --quota 4000 --per-second`, with one owner paused for 2 s in every 9, six times. On eight busy cores, its last seconds had these requests. Each row is one run.
+
+| | |
+|---|---|
+| With neither lending nor even rates | 3,943, 1,816, 513, 835, 3,038, 378 |
+| Even rates | 3,988, 2,099, 605, 1,555, 2,581, 63 |
+| Both | 3,933, 2,545, 608, 108 |
+
+A night at full size had the first form of lending, and not the even rates. Its last 20 s were the only low ones of its end, but a gateway's host held the whole night near 80%. The later changes have run only on one machine.
 
 ## What failed
 - **Lending under a limit by the minute that holds few requests.** With about 170 in a minute, one of 300 fault schedules used only 84% over a minute later. Such a limit now has no loans.
