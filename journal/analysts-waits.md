@@ -74,6 +74,9 @@ Neither gain was measured.
 It always drained for its full 25 s. Its piece waited for the one call in a hundred that takes 10 to 60 s, and an owner hedges a job's calls only once it has nothing else to send.
 After 2 s, such a worker now marks its open calls as urgent. In `StoppingAskerTest` its 1,000 calls then end within 8 s, for at most 30 hedges, and otherwise do not.
 
+**That did not end the long drain.** In the one run on real processes, a job asked about 600,000 rows at 2,000 requests/s, on four workers of which one had been left out as slow. A worker still took 25.3 s to stop, and a piece of it was open to the end.
+The job had sent 349 hedges by then. What that piece waited for was not traced, and no rolling restart was measured.
+
 ## What stands in the way
 - **Every statement reads the catalog from the store,** behind the feed's writes. Any process may write the log, so not even the leader can answer from memory.
 - **A query of 100 calls still visits nearly every owner,** and waits for the slowest to send, to replicate and to settle. One buyer would have to claim each key from its owner, or two queries would pay for one text.
