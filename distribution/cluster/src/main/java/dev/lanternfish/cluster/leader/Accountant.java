@@ -41,6 +41,7 @@ final class Accountant {
   private final Backoff backoff;
   private final TinyLimit tinyLimit = new TinyLimit();
   private final Turns turns = new Turns();
+  private final RoomPool roomPool = new RoomPool();
   private final Lending lending = new Lending();
   private final Map<Peer, Holding> holdings = new HashMap<>();
   private final Map<Peer, Share> shares = new LinkedHashMap<>();
@@ -170,6 +171,7 @@ final class Accountant {
     long open = 0;
     List<Lending.Demand> demands = new ArrayList<>();
     List<Turns.Demand> waits = new ArrayList<>();
+    List<RoomPool.Demand> rooms = new ArrayList<>();
     for (Share share : shares.values()) {
       Holding holding = holding(share.holder());
       boolean keptWaiting = holding.traffic.keptWaiting();
@@ -179,6 +181,7 @@ final class Accountant {
         open += holding.openRequests();
         demands.add(
             new Lending.Demand(share, use(share, traffic), keptWaiting, holding.queue(share)));
+        rooms.add(new RoomPool.Demand(share, holding.tokensInUse(), holding.waitingTokens()));
         waits.add(new Turns.Demand(share, holding.waitingTokens(), traffic.sent() > 0));
       }
     }
@@ -188,6 +191,8 @@ final class Accountant {
         CatchUp.suits(written.quota(), sentPerSecond, demands.size()),
         group.stream().mapToDouble(each -> each.sentPerSecond).sum());
     turns.review(written.quota(), waits);
+    roomPool.review(
+        QuotaLimit.TOKENS_PER_MINUTE.dealt(written.quota()), lending.isIdle() ? rooms : List.of());
     reviewRefusals(total);
     tinyLimit.review(total, backoff.rate());
     // Owners are added for a load that lasts and has clearly grown, since each step moves shards.
@@ -250,6 +255,7 @@ final class Accountant {
       standIns = chosenStandIns;
       lending.callIn();
       turns.callIn();
+      roomPool.callIn();
       dealt = new LinkedHashMap<>();
       if (!owners.isEmpty()) {
         ShardAssignment assignment = new ShardAssignment(owners, standIns);
@@ -315,7 +321,10 @@ final class Accountant {
                       holding.mostInUse(limit, share, isMember, now)));
       int shards = dealt.getOrDefault(holder, 0);
       if (shards > 0 || !share.granted().isZero() || blocksAny(quota, held)) {
-        int borrowed = turns.borrowedBy(holder).orElse(lending.borrowedBy(holder));
+        int borrowed =
+            turns
+                .borrowedBy(holder)
+                .orElse(lending.borrowedBy(holder) + roomPool.borrowedBy(holder));
         next.add(new Share(holder, shards, borrowed, share.granted(), held, share.loweredIn()));
       }
     }

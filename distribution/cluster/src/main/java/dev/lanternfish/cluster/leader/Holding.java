@@ -122,6 +122,10 @@ final class Holding {
             .anyMatch(limit -> usage.inUse(limit) > FULL_MINUTE * share.granted().get(limit)));
   }
 
+  long tokensInUse() {
+    return usage.inUse(QuotaLimit.TOKENS_PER_MINUTE);
+  }
+
   long openRequests() {
     return usage.inUse(QuotaLimit.IN_FLIGHT);
   }

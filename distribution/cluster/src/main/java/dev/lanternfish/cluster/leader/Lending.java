@@ -41,6 +41,10 @@ final class Lending {
     return borrowed.getOrDefault(owner, 0);
   }
 
+  boolean isIdle() {
+    return borrowed.isEmpty();
+  }
+
   void callIn() {
     idleReviews = Map.of();
     borrowed = Map.of();

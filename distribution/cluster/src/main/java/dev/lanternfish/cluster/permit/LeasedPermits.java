@@ -38,6 +38,9 @@ public final class LeasedPermits implements Permits {
    */
   private static final long CATCH_UP_WHEN_FULL = SECOND;
 
+  /** Until after a request has left the window. */
+  private static final long LARGEST_MEMORY = 90 * SECOND;
+
   /** The next request can overtake a hang-up, and some servers look for one only now and then. */
   private static final long HANG_UP_SEEN = SECOND;
 
@@ -69,6 +72,8 @@ public final class LeasedPermits implements Permits {
   private double refusedShare;
   private long waitingTokens;
   private long waitingOutput;
+  private long largestTokens;
+  private long largestAt = NEVER;
   private long fullAt = NEVER;
   private long heldBackAt = NEVER;
   private long leaseEnd = NEVER;
@@ -178,7 +183,7 @@ public final class LeasedPermits implements Permits {
     }
     requestPace.spend(1, CATCH_UP, now);
     long likely = forecast.opened(estimate);
-    tokenPace.spend(likely, now - fullAt < CATCH_UP_WHEN_FULL ? CATCH_UP_WHEN_FULL : CATCH_UP, now);
+    tokenPace.spend(likely, tokenCatchUp(tokens, now), now);
     var answer = new Output(output, outputForecast.opened(output));
     outputPace.spend(answer.paced(), CATCH_UP, now);
     refusedShare *= 1 - NEWEST;
@@ -215,6 +220,20 @@ public final class LeasedPermits implements Permits {
   @Override
   public synchronized int mostPerWrite() {
     return allowance.mostPerWrite();
+  }
+
+  /**
+   * A large request keeps others out of the window for as long as its tokens are worth, and then
+   * frees that room at once. So much is made good, or the room would stay empty for a minute.
+   */
+  private long tokenCatchUp(long tokens, long now) {
+    if (tokens >= largestTokens || now - largestAt > LARGEST_MEMORY) {
+      largestTokens = tokens;
+      largestAt = now;
+    }
+    return now - fullAt < CATCH_UP_WHEN_FULL
+        ? Math.max(CATCH_UP_WHEN_FULL, tokenPace.nanosOf(largestTokens))
+        : CATCH_UP;
   }
 
   /** The earliest time at which the request might be allowed. */

@@ -33,6 +33,11 @@ final class Pacer {
     nanosPerUnit = next;
   }
 
+  /** The time that pays for so many units. */
+  long nanosOf(long units) {
+    return (long) (units * nanosPerUnit);
+  }
+
   long readyAt() {
     return readyAt;
   }

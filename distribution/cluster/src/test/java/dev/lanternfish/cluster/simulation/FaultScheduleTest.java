@@ -15,7 +15,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** {@code -Dschedules=N} runs more seeds, and {@code -DfirstSeed=S} starts elsewhere. */
 class FaultScheduleTest {
   private static final long FIRST_SEED = Long.getLong("firstSeed", 0);
-  private static final long SEED_OF_Z5520 = 127;
   private static final long SCHEDULES = Long.getLong("schedules", 3000);
   private static final int AT_ONCE = 32;
 
@@ -31,20 +30,27 @@ class FaultScheduleTest {
             LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES / 10)
                 .boxed()
                 .gather(Gatherers.mapConcurrent(AT_ONCE, Schedule::runPooled))
-                .filter(outcome -> !outcome.violations().isEmpty() && !isZ5520(outcome)))
+                .filter(outcome -> !outcome.violations().isEmpty()))
         .isEmpty();
   }
 
+  /** This seed is far beyond those that the other tests run. */
   @Test
-  @KnownBug(value = "Z5520", failure = "only 82% of .* is used after the faults")
-  void aTokenLimitIsUsedThoughOwnersWaitWithLargeRequestsAtOnce() {
-    assertThat(Schedule.runPooled(SEED_OF_Z5520).violations()).isEmpty();
+  @KnownBug(value = "Z5520", failure = "is used after the faults", intermittent = true)
+  void aTokenLimitIsUsedInEveryMinuteThoughRequestsAreLarge() {
+    assertThat(Schedule.runWithQueues(4911, true).violations()).isEmpty();
   }
 
-  /** The test above has this one violation. Any other of that seed still counts. */
-  private static boolean isZ5520(Outcome outcome) {
-    return outcome.seed() == SEED_OF_Z5520
-        && outcome.violations().stream().allMatch(each -> each.contains("only 82% of"));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void theQuotaHoldsWhilePermitsAreLentToOwnersThatAreBehind(boolean pooled) {
+    assertThat(
+            LongStream.range(FIRST_SEED, FIRST_SEED + SCHEDULES / 10)
+                .boxed()
+                .gather(
+                    Gatherers.mapConcurrent(AT_ONCE, seed -> Schedule.runWithQueues(seed, pooled)))
+                .filter(outcome -> !outcome.violations().isEmpty()))
+        .isEmpty();
   }
 
   @ParameterizedTest

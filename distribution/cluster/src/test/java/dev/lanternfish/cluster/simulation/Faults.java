@@ -70,8 +70,9 @@ final class Faults {
     quietAt = Math.max(quietAt, until);
     history.add(
         "%.3f s: %s %s for %.3f s".formatted(time.now() / 1e9, kind, victim.name, lasts / 1e9));
-    // Whatever befalls an owner leaves it behind, so permits are lent during the next faults.
-    victim.claimsQueuedUntil = until + LONGEST / 2;
+    if (world.faultsLeaveQueues) {
+      victim.claimsQueuedUntil = until + LONGEST / 2;
+    }
     switch (kind) {
       case KILL -> kill(victim, lasts);
       case KILL_ALL -> world.machines.forEach(machine -> kill(machine, time.between(0, lasts)));

@@ -71,7 +71,18 @@ final class Schedule {
 
   /** The same with a second, often tiny, gateway that joins and leaves the first one's pool. */
   static Outcome runPooled(long seed) {
+    return runPooled(new Schedule(seed, Bug.NONE));
+  }
+
+  /** Either of those, with owners that fall behind and are lent permits. */
+  static Outcome runWithQueues(long seed, boolean pooled) {
     var schedule = new Schedule(seed, Bug.NONE);
+    schedule.world.faultsLeaveQueues = true;
+    return pooled ? runPooled(schedule) : schedule.run();
+  }
+
+  private static Outcome runPooled(Schedule schedule) {
+    long seed = schedule.seed;
     World world = schedule.world;
     var quota = new Quota(seed % 3 == 0 ? 2 : schedule.random.nextLong(5, 40), NONE, NONE, NONE);
     QuotaCheck second = QuotaCheck.ofNew(world, "second", quota);

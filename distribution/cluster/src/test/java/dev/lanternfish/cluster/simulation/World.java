@@ -35,6 +35,9 @@ final class World {
   final List<String> violations = new ArrayList<>();
   private final List<Consumer<Node>> programs = new ArrayList<>();
 
+  /** Whether each fault leaves its victim behind, so that permits are lent during the next. */
+  boolean faultsLeaveQueues;
+
   World(long seed, Bug bug, OwnerCount ownerCount, Quota quota) {
     this.time = new Timeline(seed);
     this.bug = bug;
