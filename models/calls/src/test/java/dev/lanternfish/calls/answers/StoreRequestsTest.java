@@ -42,14 +42,19 @@ class StoreRequestsTest {
   void manyBuyersShareTheirUploadsAndNoneReadsThemBack() {
     List<Worker> workers = IntStream.range(0, 12).mapToObj(n -> start("w" + n)).toList();
     try {
+      workers.forEach(Worker::outwaitPeers);
       Worker.formCluster(workers);
       workers.parallelStream().forEach(worker -> worker.find(worker.own(samples(200))));
       requests.clear();
 
+      long began = System.nanoTime();
       for (int round = 0; round < 3; round++) {
         workers.forEach(worker -> worker.put(worker.own(samples(200))));
         workers.stream().map(Worker::uploaded).toList().forEach(CompletableFuture::join);
       }
+      long rounds = 2 * Duration.ofNanos(System.nanoTime() - began).toSeconds() + 2;
+      assertThat(count("put")).isBetween(3L, rounds);
+      assertThat(count("putIfAbsent")).isBetween(3L, rounds);
       assertThat(
               requests.stream()
                   .filter(each -> each.method().startsWith("put"))
@@ -89,10 +94,12 @@ class StoreRequestsTest {
     stored.forEach(entry -> store.addSegment(List.of(entry)));
     try (Worker worker = start("a")) {
       assertThat(worker.find(stored)).isEqualTo(stored);
+      // A merge would read each segment again, and name a run.
       await()
           .during(Duration.ofSeconds(2))
           .atMost(Duration.ofMinutes(1))
-          .until(() -> store.reads.get() == stored.size());
+          .until(() -> store.reads.get() < 2 * stored.size());
+      assertThat(manifests.read(NAMESPACE.id()).runs()).isEmpty();
 
       worker.put(samples(1));
       await()

@@ -13,6 +13,7 @@ import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.cluster.ShardAssignment;
 import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.net.Rpc;
@@ -21,6 +22,7 @@ import dev.lanternfish.net.Transport;
 import dev.lanternfish.store.ObjectStore;
 import io.netty.channel.EventLoop;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -53,6 +55,7 @@ final class Worker implements Membership, AutoCloseable {
   private final RpcServer rpc;
   private final List<Member> others = new CopyOnWriteArrayList<>();
   private final List<Object> unreachable = new CopyOnWriteArrayList<>();
+  private volatile boolean patient;
   private volatile Member leader;
   private volatile ShardAssignment assignment;
 
@@ -67,11 +70,16 @@ final class Worker implements Membership, AutoCloseable {
     Rpc cuttable =
         Reflection.newProxy(
             Rpc.class,
-            (_, method, arguments) ->
-                method.getName().equals("call") && unreachable.contains(arguments[0])
-                    ? CompletableFuture.failedFuture(
-                        new PeerLostException((Peer) arguments[0], "cut"))
-                    : method.invoke(rpc, arguments));
+            (_, method, arguments) -> {
+              if (method.getName().equals("call") && unreachable.contains(arguments[0])) {
+                return CompletableFuture.failedFuture(
+                    new PeerLostException((Peer) arguments[0], "cut"));
+              }
+              if (patient && method.getName().equals("call")) {
+                arguments[1] = withLongTimeout((Method<?, ?>) arguments[1]);
+              }
+              return method.invoke(rpc, arguments);
+            });
     Loop clocked = Loop.on(loop);
     var node =
         new AnswerStore.Node(
@@ -79,6 +87,15 @@ final class Worker implements Membership, AutoCloseable {
     scratch = new Spool(directory.resolveSibling(directory.getFileName() + "-scratch"));
     answers =
         new AnswerStore(node, new DiskAnswers(directory, limits, store, node), limits, scratch);
+  }
+
+  /** It then takes no slow peer for a lost one, so a busy machine cannot change what it does. */
+  void outwaitPeers() {
+    patient = true;
+  }
+
+  private static <Q, R> Method<Q, R> withLongTimeout(Method<Q, R> method) {
+    return new Method<>(method.name(), method.request(), method.response(), Duration.ofMinutes(2));
   }
 
   /** They can then reach each other only through their leader. */
