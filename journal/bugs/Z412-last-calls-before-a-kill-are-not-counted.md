@@ -14,3 +14,5 @@ At 1,000 requests a second, one run lacked about 100 calls after a worker's kill
 **No count can be exact.** Recording a request and sending it are two steps. Whichever is first, a kill just after it and a kill just before or after the other can leave the same record, with different counts at the gateway, which cannot be asked. A reply's tokens die with the node in the same way. The gap could be narrowed, or shown beside the figure. No fix was tried.
 
 0.4.0 gave what is open here as a limit of the promises. That was no fix, and it is an open bug again.
+
+A worker that was paused for 3 s, while its queries timed out, also left calls out of `system.usage`: 113 of 22,494 in one run, and about 0.3% in two runs at 89e2057c. An independent tester (a model) found that, and no test covers it.
