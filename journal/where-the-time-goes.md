@@ -231,3 +231,18 @@ A `UNION ALL` of files was tried for it first, and sends every row through an ex
 | Scans that ended | 8, 9, 9 | 2, 3, 5 |
 
 Part of that gain is the scans' loss: they now get 18% to 21% of their pace alone, where the target is a quarter.
+
+## The changes after the night at full size, on one machine
+The same command with `--minio`, three times each and in turn. All six runs passed. The host was busier during every run of 89e2057c, so part of each gain may be the host's. Only the calm third run of e555691d matches the table above.
+
+| | 89e2057c | e555691d |
+|---|---|---|
+| Seconds that the cores waited for the host | 1,265, 443, 417 | 161, 218, 4 |
+| Million rows an hour | 152, 166, 161 | 189, 197, 219 |
+| Useful quota | 55.6%, 60.2%, 58.4% | 68.4%, 70.3%, 78.2% |
+| p99 of `LIMIT 100` | 9.1, 7.2, 12.2 s | 10.8, 6.4, 5.2 s |
+| p99 of estimates | 16.5, 12.2, 17.4 s | 10.1, 11.5, 8.6 s |
+| The deadline's share of the live price | 52.6%, 52.7%, 52.7% | 55.1%, 52.9%, 53.9% |
+| The scans' pace, against their own alone | 19%, 17%, 15% | 18%, 18%, 19% |
+
+So no gain is proved here. The job with a deadline now ends 40 to 90 s sooner and buys more calls live, which once took it past 55%. That was not traced.
