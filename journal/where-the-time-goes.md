@@ -246,3 +246,7 @@ The same command with `--minio`, three times each and in turn. All six runs pass
 | The scans' pace, against their own alone | 19%, 17%, 15% | 18%, 18%, 19% |
 
 So no gain is proved here. The job with a deadline now ends 40 to 90 s sooner and buys more calls live, which once took it past 55%. That was not traced.
+
+## The fifth cluster's questions
+8. Listings now take turns and share their decoded manifests. Do coordinators still drown when 300 scans begin, with the target's 100,000 files? Where do their cores go, and the time of a login after a coordinator's death?
+9. How long does the whole-table job take on 80 workers, for a quarter of its 2 billion tickets, and what bounds it?
