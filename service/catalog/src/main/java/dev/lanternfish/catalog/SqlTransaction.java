@@ -52,19 +52,13 @@ public final class SqlTransaction implements AutoCloseable {
     List<WrittenFile> run(Supplier<List<WrittenFile>> upload);
   }
 
-  private record UserNeed(String user, RequiredPrivilege need) {
-    void check(CatalogView catalog) {
-      need.check(catalog, Principal.of(catalog, user));
-    }
-  }
-
   private final Transaction staged;
   private final List<LongConsumer> followUps = new ArrayList<>();
 
   /** What the running statement needs. The commit needs it too, once the statement writes. */
-  private final Set<UserNeed> statementNeeds = new LinkedHashSet<>();
+  private final Set<RoleNeed> statementNeeds = new LinkedHashSet<>();
 
-  private final SequencedSet<UserNeed> commitNeeds = new LinkedHashSet<>();
+  private final SequencedSet<RoleNeed> commitNeeds = new LinkedHashSet<>();
   private final Storage storage;
   private final Map<String, RelationEntry> shown = new HashMap<>();
   private final Map<TableName, Table> shownTables = new HashMap<>();
@@ -128,8 +122,8 @@ public final class SqlTransaction implements AutoCloseable {
     staged.endLookUps();
   }
 
-  public void need(String user, RequiredPrivilege need) {
-    statementNeeds.add(new UserNeed(user, need));
+  public void need(String role, RequiredPrivilege need) {
+    statementNeeds.add(new RoleNeed(role, need));
   }
 
   /** See {@link Transaction#require}. */
@@ -315,7 +309,7 @@ public final class SqlTransaction implements AutoCloseable {
 
   /** Stages what must be the transaction's only change, since two systems cannot commit as one. */
   public void writeOutside(StagedOutsideWrite write) {
-    List<UserNeed> needs = List.copyOf(statementNeeds);
+    List<RoleNeed> needs = List.copyOf(statementNeeds);
     outside =
         new StagedOutsideWrite(
             write.target(),
@@ -416,7 +410,7 @@ public final class SqlTransaction implements AutoCloseable {
       throw StagedOutsideWrite.notAlone(outside.target());
     }
     changed = true;
-    for (UserNeed each : statementNeeds) {
+    for (RoleNeed each : statementNeeds) {
       if (commitNeeds.add(each)) {
         require(each::check);
       }

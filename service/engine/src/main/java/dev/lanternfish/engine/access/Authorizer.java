@@ -94,7 +94,7 @@ public final class Authorizer {
               .flatMap(table -> ownerOf(new QualifiedName(table.schema(), table.name())));
       case SchemaStatement.Compact compact -> ownerOf(compact.name());
       case SchemaStatement.CreateSchema create ->
-          isSelf(create.name()) || skipsCreating(create)
+          create.name().equals(scope.role()) || skipsCreating(create)
               ? Stream.of()
               : administrator("create a schema that is not named after them");
       case SchemaStatement.CreateCatalog _,
@@ -221,6 +221,6 @@ public final class Authorizer {
   }
 
   private boolean isSelf(String role) {
-    return role.equals(scope.user());
+    return role.equals(scope.login());
   }
 }

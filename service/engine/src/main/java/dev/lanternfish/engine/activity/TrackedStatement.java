@@ -5,9 +5,10 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.catalog.CatalogView;
-import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.ResourceGroup;
+import dev.lanternfish.catalog.RoleNeed;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -82,7 +83,7 @@ public final class TrackedStatement {
   private final List<Runnable> afterTry = new CopyOnWriteArrayList<>();
   private final List<Run> runs = new CopyOnWriteArrayList<>();
   private final Set<RequiredPrivilege> needs = ConcurrentHashMap.newKeySet();
-  private final Set<RequiredPrivilege> watched = ConcurrentHashMap.newKeySet();
+  private final Set<RoleNeed> watched = ConcurrentHashMap.newKeySet();
   private final Set<String> planLines = new CopyOnWriteArraySet<>();
   private final List<String> remarks = new CopyOnWriteArrayList<>();
   private volatile @Nullable Execution running;
@@ -211,9 +212,9 @@ public final class TrackedStatement {
     needs.add(need);
   }
 
-  /** Notes what its user must stay allowed for as long as the statement runs. */
-  public void watch(RequiredPrivilege need) {
-    watched.add(need);
+  /** Notes what a role must stay allowed for as long as the statement runs. */
+  public void watch(String role, RequiredPrivilege need) {
+    watched.add(new RoleNeed(role, need));
   }
 
   /** Notes that it does something which needs no commit, such as writing a file. */
@@ -274,11 +275,11 @@ public final class TrackedStatement {
   /** Cancels the statement if its user no longer has all that it needs. */
   public void cancelUnlessAllowed(Supplier<CatalogSnapshot> newest) {
     // Copied first, so that the catalog is never older than the one that allowed a need.
-    List<RequiredPrivilege> known = List.copyOf(watched);
+    List<RoleNeed> known = List.copyOf(watched);
     var catalog = new CatalogView(newest.get());
     try {
-      Principal principal = Principal.of(catalog, user);
-      known.forEach(need -> need.check(catalog, principal));
+      catalog.require(Keyspace.ROLES, user);
+      known.forEach(need -> need.check(catalog));
     } catch (SqlException refusal) {
       cancel(refusal);
     }

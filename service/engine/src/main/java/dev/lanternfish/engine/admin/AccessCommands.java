@@ -282,6 +282,6 @@ public final class AccessCommands {
   }
 
   private boolean isSelf(String role) {
-    return role.equals(scope.user());
+    return role.equals(scope.login());
   }
 }

@@ -78,7 +78,7 @@ final class Grants {
   }
 
   void alterDefaults(AccessStatement.AlterDefaultPrivileges alter) {
-    List<String> creators = alter.creators().isEmpty() ? List.of(scope.user()) : alter.creators();
+    List<String> creators = alter.creators().isEmpty() ? List.of(scope.role()) : alter.creators();
     List<String> schemas =
         alter.schemas().isEmpty() ? List.of(DefaultPrivileges.EVERYWHERE) : alter.schemas();
     for (String grantee : alter.grantees()) {

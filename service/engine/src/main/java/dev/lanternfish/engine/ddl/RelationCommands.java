@@ -209,7 +209,7 @@ public final class RelationCommands {
 
   /** As in PostgreSQL anyone may call a new function, which lends them no privilege. */
   private Access firstAccess(String schema, RelationEntry.Body body) {
-    Access own = Access.ownedBy(scope.user());
+    Access own = Access.ownedBy(scope.role());
     CatalogView definitions = scope.caller().definitions();
     if (schema.equals(scope.names().temporarySchema())) {
       return own;
@@ -219,7 +219,7 @@ public final class RelationCommands {
           ? own.grant(Access.PUBLIC, Access.ON_FUNCTIONS)
           : own;
     }
-    return DefaultPrivileges.forNewRelation(definitions, scope.user(), schema);
+    return DefaultPrivileges.forNewRelation(definitions, scope.role(), schema);
   }
 
   static void add(CatalogView catalog, RelationEntry entry) {

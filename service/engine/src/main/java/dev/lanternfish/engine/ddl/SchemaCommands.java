@@ -135,7 +135,7 @@ public final class SchemaCommands {
     if (name.startsWith("pg_") || SystemCatalog.isSchema(name)) {
       throw new SqlException(SqlState.RESERVED_NAME, "unacceptable schema name \"" + name + "\"");
     }
-    var schema = new SchemaEntry(name, Access.ownedBy(scope.user()));
+    var schema = new SchemaEntry(name, Access.ownedBy(scope.role()));
     scope.change(
         catalog -> {
           if (CatalogEntry.of(catalog, name).isPresent()) {

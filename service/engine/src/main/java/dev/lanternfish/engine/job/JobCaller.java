@@ -28,13 +28,13 @@ import org.jspecify.annotations.Nullable;
  * Stands in for the session that submitted a job.
  *
  * @param catalog where it finds models, and the roles and grants that let it go on
- * @param user who holds the job now
+ * @param loginName who holds the job now
  * @param viewer who held it in its snapshot. No later event changes that.
  * @param files null while the job is only checked
  */
 record JobCaller(
     Supplier<CatalogSnapshot> catalog,
-    String user,
+    String loginName,
     Viewer viewer,
     JobDefinition job,
     SqlTransaction work,
@@ -48,7 +48,7 @@ record JobCaller(
   JobCaller at(Instant time) {
     return new JobCaller(
         catalog,
-        user,
+        loginName,
         viewer,
         job.submittedAt(time),
         work,
@@ -62,7 +62,7 @@ record JobCaller(
   public Caller forBuiltInTables() {
     work.noteReadOfBuiltInTables();
     return new JobCaller(
-        catalog, user, viewer, job, work.earliest(), meanings, fresh, files, advancePurchase);
+        catalog, loginName, viewer, job, work.earliest(), meanings, fresh, files, advancePurchase);
   }
 
   /**

@@ -107,10 +107,10 @@ public final class JobCommands {
       return new Result.Command("SUBMIT JOB");
     }
     jobs.requireRoom();
-    JobNotices.requireUsable(new CatalogView(store.cached()), scope.user(), notifiers);
+    JobNotices.requireUsable(new CatalogView(store.cached()), scope.login(), notifiers);
     try (var trial = new JobTrial(scope.services())) {
-      JobDefinition definition = start(name, wanted, scope.user(), trial);
-      var job = JobEntry.submitted(name, scope.user(), self(), arrived).dueIn(wanted.deadline());
+      JobDefinition definition = start(name, wanted, scope.login(), trial);
+      var job = JobEntry.submitted(name, scope.login(), self(), arrived).dueIn(wanted.deadline());
       commit(
           name,
           catalog -> {
@@ -159,7 +159,7 @@ public final class JobCommands {
       return false;
     }
     JobDefinition definition = catalog.require(JobDefinition.KEYSPACE, name);
-    if (!job.get().user().equals(scope.user())
+    if (!job.get().user().equals(scope.login())
         || !definition.isRepeatedBy(wanted, catalog)
         || (job.get().state() != JobEntry.State.COMMITTED
             && !JobNotices.notifiersOf(catalog, name).equals(notifiers))) {
@@ -187,7 +187,7 @@ public final class JobCommands {
   }
 
   private Result waitFor(String name) {
-    Principal principal = scope.principal();
+    Principal principal = scope.sessionUser();
     JobEntry job = owned(withJob(store.snapshot(), name), name, principal);
     // It would hold back the collection of every table for as long as the job runs.
     scope.caller().releaseSnapshot();
@@ -250,7 +250,7 @@ public final class JobCommands {
 
   /** Pauses its schedule and stops its run in one commit. */
   private Result cancel(String name) {
-    Principal principal = scope.principal();
+    Principal principal = scope.sessionUser();
     Optional<JobEntry> run =
         commitAndGet(
             name,
@@ -272,7 +272,7 @@ public final class JobCommands {
 
   /** Returns whether it was a paused schedule with no run to finish. */
   private boolean resumeScheduleAlone(String name) {
-    Principal principal = scope.principal();
+    Principal principal = scope.sessionUser();
     return commitAndGet(
         name,
         catalog ->
@@ -281,7 +281,7 @@ public final class JobCommands {
   }
 
   private Result resume(String name) {
-    Principal principal = scope.principal();
+    Principal principal = scope.sessionUser();
     JobEntry job = owned(withJob(store.snapshot(), name), name, principal);
     refuseUnlessStopped(job);
     // Its last run may still be ending, and the budget must count all that it has spent.
@@ -338,7 +338,7 @@ public final class JobCommands {
     boolean missing =
         !before.contains(JobEntry.KEYSPACE, name) && !before.contains(Schedule.KEYSPACE, name);
     if (!scope.skips(ifExists && missing, () -> JobEntry.KEYSPACE.missing(name))) {
-      Principal principal = scope.principal();
+      Principal principal = scope.sessionUser();
       commit(
           name,
           catalog -> {

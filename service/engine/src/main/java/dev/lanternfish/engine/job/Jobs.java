@@ -272,7 +272,7 @@ public final class Jobs {
     List<JobEntry> reports =
         services.coordinators().askAll(RUNNING, true).stream().flatMap(Arrays::stream).toList();
     List<JobEntry> stored = JobEntry.allRuns(new CatalogView(services.catalog().cached())).toList();
-    Principal viewer = scope.principal();
+    Principal viewer = scope.sessionUser();
     return shown.update(stored, reports).stream()
         .filter(job -> viewer.oversees(job.user()))
         .toList();

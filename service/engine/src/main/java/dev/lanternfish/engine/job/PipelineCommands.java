@@ -25,7 +25,7 @@ record PipelineCommands(StatementScope scope, Jobs jobs, Consumer<Edit> commit) 
   /** A run whose statement no longer binds is recorded as failed, as it would be at a tick. */
   void run(String name) {
     scope.caller().requireCommitted("running a job");
-    Principal principal = scope.principal();
+    Principal principal = scope.sessionUser();
     try (var trial = new JobTrial(scope.services())) {
       Schedule schedule = runnable(trial.transaction().catalog(), name, principal);
       jobs.requireRoom();
@@ -86,7 +86,7 @@ record PipelineCommands(StatementScope scope, Jobs jobs, Consumer<Edit> commit) 
   void alter(JobStatement.AlterJob alter) {
     scope.caller().requireCommitted("altering a job");
     String name = alter.name();
-    Principal principal = scope.principal();
+    Principal principal = scope.sessionUser();
     Duration deadline = Deadline.parse(alter.deadline());
     try (var trial = scope.services().begin()) {
       Schedule seen = require(trial.catalog(), name, principal);

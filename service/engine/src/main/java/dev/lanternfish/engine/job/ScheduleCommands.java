@@ -40,7 +40,7 @@ final class ScheduleCommands {
       List<String> notifiers,
       JobDefinition definition,
       SqlTransaction trial) {
-    String user = scope.user();
+    String user = scope.login();
     var wanted = Schedule.of(name, user, trigger, notifiers, definition, trial.catalog());
     if (exists(trial.catalog(), wanted)) {
       scope.caller().notice(Notice.of("job \"" + name + "\" was already submitted, skipping"));
@@ -128,7 +128,7 @@ final class ScheduleCommands {
    * that the runs above it are leading to. Returns at once if the name is no schedule's.
    */
   void awaitRun(String name) {
-    Principal principal = scope.principal();
+    Principal principal = scope.sessionUser();
     Catalog store = scope.services().catalog();
     CatalogSnapshot seen = store.snapshot();
     Optional<String> before = latestRun(new CatalogView(seen), name);

@@ -69,7 +69,7 @@ public final class Schedules {
   }
 
   private static List<Schedule> visible(StatementScope scope, CatalogView catalog) {
-    Principal viewer = scope.principal();
+    Principal viewer = scope.sessionUser();
     return catalog.list(Schedule.KEYSPACE).stream()
         .filter(schedule -> viewer.oversees(schedule.user()))
         .toList();

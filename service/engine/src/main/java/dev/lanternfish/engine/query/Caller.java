@@ -16,11 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The session or job on whose behalf a statement runs. */
 public interface Caller extends Submitter {
-  /** Whose privileges the statement needs, who pays for it, and who owns what it creates. */
-  String user();
+  /** Who logged in, and so pays for the statement and is named in its records. */
+  String loginName();
+
+  /** Whose privileges the statement needs, and who owns what it creates. SET ROLE changes it. */
+  default String role() {
+    return loginName();
+  }
 
   default Viewer viewer() {
-    return new Viewer(user(), definitions());
+    return new Viewer(role(), loginName(), definitions());
   }
 
   /** Throws if the statement's rows must not depend on its {@link #viewer}. */
@@ -60,7 +65,7 @@ public interface Caller extends Submitter {
   }
 
   default Principal principal() {
-    return Principal.of(definitions(), user());
+    return Principal.of(definitions(), role());
   }
 
   @Override

@@ -51,7 +51,7 @@ public final class Names {
             () ->
                 usableSchemas(
                     Lists.transform(
-                        caller.settings().searchPath(scope.user()),
+                        caller.settings().searchPath(scope.role()),
                         name -> name.equals(TEMPORARY_ALIAS) ? temporarySchema() : name),
                     scope.catalog(),
                     caller.definitions(),
@@ -143,7 +143,7 @@ public final class Names {
     var known = new CatalogView(scope.services().catalog().cached());
     List<String> schemas =
         builtIn.schema() == null
-            ? scope.caller().settings().searchPath(scope.user())
+            ? scope.caller().settings().searchPath(scope.role())
             : List.of(builtIn.schema());
     return Functions.isOfThePlanner(builtIn.name())
         || schemas.stream()

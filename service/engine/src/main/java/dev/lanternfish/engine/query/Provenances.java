@@ -35,8 +35,8 @@ public final class Provenances {
         new Provenance.Commit(
             Instant.now(),
             tracked.id(),
-            scope.user(),
-            scope.caller().principal().id(),
+            scope.login(),
+            scope.payer().id(),
             tracked.job(),
             rows,
             tracked.remarks());

@@ -39,7 +39,7 @@ public record QueryPreview(boolean usesCatalog, Set<RequiredPrivilege> needs) {
     Services services = statement.services();
     try (SqlTransaction work = services.begin(services.catalog()::cached)) {
       var caller = new TrialCaller(statement.caller(), work);
-      var trial = new TrackedStatement(statement.user(), "");
+      var trial = new TrackedStatement(statement.login(), "");
       var scope = new StatementScope(services, caller, trial, statement.parameters());
       var effects = new BindingEffects();
       var binder =
@@ -91,8 +91,13 @@ public record QueryPreview(boolean usesCatalog, Set<RequiredPrivilege> needs) {
     }
 
     @Override
-    public String user() {
-      return session.user();
+    public String loginName() {
+      return session.loginName();
+    }
+
+    @Override
+    public String role() {
+      return session.role();
     }
 
     @Override

@@ -469,7 +469,7 @@ public final class StatementCatalog implements BinderCatalog {
    */
   private RelationEntry handedOn(RelationEntry entry) {
     return entry.temporary() && entry.access().owner().equals(scope.caller().viewer().user())
-        ? entry.withAccess(entry.access().withOwner(scope.user()))
+        ? entry.withAccess(entry.access().withOwner(scope.role()))
         : entry;
   }
 
@@ -488,9 +488,9 @@ public final class StatementCatalog implements BinderCatalog {
     scope.requireWhileRunning(new RequiredPrivilege.ModelExists(entry.name()));
     entry
         .sharingRole()
-        .filter(scope.caller().principal().roles()::contains)
+        .filter(scope.payer().roles()::contains)
         .map(RequiredPrivilege.SharesAnswers::new)
-        .ifPresent(scope::requireWhileRunning);
+        .ifPresent(need -> scope.requireWhileRunning(scope.login(), need));
     Model model = entry.resolve(definitions);
 
     effects.gateways.addAll(model.pool().gatewayNames());

@@ -55,8 +55,19 @@ public record StatementScope(
     return refresh == null ? caller : refresh;
   }
 
-  public String user() {
-    return caller.user();
+  /** See {@link Caller#loginName}. */
+  public String login() {
+    return caller.loginName();
+  }
+
+  /** See {@link Caller#role}. */
+  public String role() {
+    return caller.role();
+  }
+
+  /** The one who logged in, as the newest catalog has them. */
+  Principal payer() {
+    return Principal.of(caller.definitions(), login());
   }
 
   /** The caller's viewer or, in a refresh, the owner that the view has in the snapshot. */
@@ -75,6 +86,15 @@ public record StatementScope(
     return viewer().principal();
   }
 
+  /**
+   * Whom {@code session_user} names, and whose sessions, statements and jobs may be seen and
+   * stopped. They count as an administrator only if their role is one.
+   */
+  public Principal sessionUser() {
+    caller.checkUseOfViewer();
+    return viewer().sessionUser();
+  }
+
   /** Who answers for the statement in the newest catalog: the user, or a refreshed view's owner. */
   public Principal holder() {
     CatalogView newest = caller.definitions();
@@ -82,7 +102,7 @@ public record StatementScope(
         newest,
         refreshing()
             .map(view -> DroppedRelation.lastAccess(newest, view).owner())
-            .orElseGet(this::user));
+            .orElseGet(this::role));
   }
 
   StatementScope forBuiltInTables() {
@@ -102,7 +122,7 @@ public record StatementScope(
       tracked.need(need);
       need.check(definitions, principal);
     }
-    transaction().need(user(), need);
+    transaction().need(role(), need);
     requireWhileRunning(need);
   }
 
@@ -122,22 +142,26 @@ public record StatementScope(
 
   /** Cancels the statement once this is no longer met. Its commit does not need it. */
   void requireWhileRunning(RequiredPrivilege need) {
+    requireWhileRunning(role(), need);
+  }
+
+  void requireWhileRunning(String role, RequiredPrivilege need) {
     tracked.need(need);
     if (!transaction().hasChanges()) {
-      tracked.watch(need);
+      tracked.watch(role, need);
       return;
     }
     // What rests on the transaction's own changes cannot be checked from outside it. It may have
     // given a view another owner, though, and what that one needs can be.
     var committed = new CatalogView(services.catalog().cached());
-    Principal principal = Principal.of(committed, user());
+    Principal principal = Principal.evenIfDropped(committed, role);
     Optional<RequiredPrivilege> ofNewOwner =
         need instanceof RequiredPrivilege.InView inView
             ? inView.forStagedOwner(caller.definitions())
             : Optional.empty();
     Stream.concat(Stream.of(need), ofNewOwner.stream())
         .filter(each -> each.isMet(committed, principal))
-        .forEach(tracked::watch);
+        .forEach(each -> tracked.watch(role, each));
   }
 
   /** Names relations in the statement's record that it needed no privilege for. */
@@ -230,18 +254,18 @@ public record StatementScope(
             remaining(models.budget()),
             caller.pieces().map(PieceLog::resumes).orElse(0),
             mayReadAllRows(),
-            RoleEntry.saltOf(caller.definitions(), user()),
+            RoleEntry.saltOf(caller.definitions(), login()),
             refreshing()
                 .flatMap(RelationEntry::materialized)
                 .map(RelationEntry.Materialized::asker)
                 .filter(first -> !first.equals(ownAsker()))
                 .orElse(null),
-            RoleEntry.sharingOf(caller.definitions(), user()),
+            RoleEntry.sharingOf(caller.definitions(), login()),
             deferral));
   }
 
   public String ownAsker() {
-    return StatementContext.askerOf(user(), RoleEntry.saltOf(caller.definitions(), user()));
+    return StatementContext.askerOf(login(), RoleEntry.saltOf(caller.definitions(), login()));
   }
 
   /**

@@ -174,7 +174,7 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
         new StatementProxies(
             new ProxyStore(scope.services().storage().store()),
             this,
-            () -> scope.user() + "/" + scope.caller().principal().id(),
+            () -> scope.login() + "/" + scope.payer().id(),
             scope.caller().now(),
             scope.caller().settings().timeZone(),
             remarks,

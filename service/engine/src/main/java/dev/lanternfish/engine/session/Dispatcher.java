@@ -146,7 +146,7 @@ final class Dispatcher {
 
   private static Result cancel(StatementScope scope, String id) {
     scope.tracked().noteAction();
-    if (!scope.services().tracker().cancel(id, scope.principal())) {
+    if (!scope.services().tracker().cancel(id, scope.sessionUser())) {
       scope.caller().notice(Notice.of("query \"" + id + "\" has already ended"));
     }
     return new Result.Command("CANCEL QUERY");

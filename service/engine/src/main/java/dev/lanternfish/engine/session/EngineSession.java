@@ -362,7 +362,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   @Override
-  public String user() {
+  public String loginName() {
     return login.user();
   }
 
@@ -513,7 +513,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     Idleness.State state = idleness.state();
     return new SessionInfo(
         processId(),
-        user(),
+        loginName(),
         client.address(),
         settings().get(Setting.APPLICATION_NAME),
         state.name(),

@@ -64,7 +64,7 @@ final class Monitoring {
 
   /** Whether a query reads only what the nodes report of themselves, and calls no model. */
   private static boolean onlyWatches(StatementScope statement, DataStatement.Query query) {
-    var trial = new TrackedStatement(statement.user(), "");
+    var trial = new TrackedStatement(statement.login(), "");
     var scope =
         new StatementScope(statement.services(), statement.caller(), trial, statement.parameters());
     var catalog = new StatementCatalog(scope);

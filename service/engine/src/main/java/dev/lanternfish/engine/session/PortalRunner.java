@@ -119,7 +119,7 @@ final class PortalRunner {
   /** Commits the transaction, unless it is inside BEGIN. */
   void commitIfImplicit() {
     if (transaction.isOpen() && transaction.status() == Session.Status.IDLE) {
-      var tracked = new TrackedStatement(session.user(), "");
+      var tracked = new TrackedStatement(session.loginName(), "");
       cancels.setCurrent(tracked);
       try {
         persist(
@@ -186,7 +186,7 @@ final class PortalRunner {
     var tracked =
         new TrackedStatement(
             told.id(),
-            session.user(),
+            session.loginName(),
             null,
             told.text(),
             Progress.NONE.withSpending(requireNonNull(told.spent().get())));
@@ -217,7 +217,7 @@ final class PortalRunner {
   Session.Signature describe(
       ParsedStatement parsed, List<SqlType> declaredTypes, boolean runsNext) {
     Statement statement = parsed.statement();
-    var tracked = new TrackedStatement(session.user(), parsed.text());
+    var tracked = new TrackedStatement(session.loginName(), parsed.text());
     Future<?> timeout = tracked.cancelAfter(session.settings().duration(Setting.STATEMENT_TIMEOUT));
     cancels.setCurrent(tracked);
     try {
@@ -361,7 +361,7 @@ final class PortalRunner {
     if (early.take(statement).orElse(null) instanceof TrackedStatement begun) {
       return begun;
     }
-    var tracked = new TrackedStatement(session.user(), text);
+    var tracked = new TrackedStatement(session.loginName(), text);
     if (isRecorded(statement)) {
       follow(tracked, statement, Dispatcher.isListed(statement));
     }
@@ -376,7 +376,7 @@ final class PortalRunner {
   /** For a statement that was not let begin. */
   void recordRefusal(Statement statement, String text, SqlException reason) {
     if (isRecorded(statement)) {
-      var tracked = new TrackedStatement(session.user(), text);
+      var tracked = new TrackedStatement(session.loginName(), text);
       follow(tracked, statement, false);
       tracker.end(tracked, reason);
     }

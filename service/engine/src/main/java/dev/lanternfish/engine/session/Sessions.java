@@ -244,7 +244,7 @@ public final class Sessions {
 
   private boolean signalLocal(BackendSignal signal) {
     EngineSession session = open.get(signal.processId());
-    if (session == null || !signal.sender().oversees(session.user())) {
+    if (session == null || !signal.sender().oversees(session.loginName())) {
       return false;
     }
     if (signal.terminate()) {

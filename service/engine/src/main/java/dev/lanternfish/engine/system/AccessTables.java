@@ -109,7 +109,7 @@ final class AccessTables {
   private static BuiltInTable<SessionInfo> sessions() {
     return BuiltInTable.inSystem(
             "sessions",
-            scope -> SessionInfo.list(scope.services().coordinators(), scope.principal()))
+            scope -> SessionInfo.list(scope.services().coordinators(), scope.sessionUser()))
         .integer("pid", SessionInfo::processId)
         .text("user_name", SessionInfo::user)
         .text("client", SessionInfo::client)

@@ -39,7 +39,7 @@ final class BatchTable {
 
   private static List<Batch> batches(StatementScope scope) {
     var catalog = new CatalogView(scope.services().catalog().snapshot());
-    Principal viewer = scope.principal();
+    Principal viewer = scope.sessionUser();
     return BatchEntry.all(catalog).stream()
         .filter(
             batch ->

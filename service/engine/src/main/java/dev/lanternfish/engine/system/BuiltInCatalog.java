@@ -40,7 +40,7 @@ public final class BuiltInCatalog implements SystemCatalog {
 
   @Override
   public Optional<String> viewQuery(QualifiedName name, StatementScope scope) {
-    Optional<String> query = RecordViews.query(name, scope.principal());
+    Optional<String> query = RecordViews.query(name, scope.sessionUser());
     query.ifPresent(_ -> refuseIfHandedOn(name, scope));
     return query;
   }

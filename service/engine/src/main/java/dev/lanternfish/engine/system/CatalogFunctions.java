@@ -42,7 +42,7 @@ final class CatalogFunctions {
               TEXT,
               (in, _) -> "PostgreSQL " + in.setting("server_version") + " (Lanternfish)"),
           define("current_user", NAME, (in, _) -> in.scope.principal().name()),
-          define("session_user", NAME, (in, _) -> in.scope.principal().name()),
+          define("session_user", NAME, (in, _) -> in.scope.sessionUser().name()),
           define("current_database", NAME, (_, _) -> QualifiedName.DATABASE),
           define("current_schema", NAME, (in, _) -> in.scope.names().currentSchema().orElse(null)),
           define(
@@ -161,7 +161,7 @@ final class CatalogFunctions {
   private boolean signal(List<Object> arguments, boolean terminate) {
     scope.tracked().noteAction();
     return new BackendSignal(
-            Math.toIntExact((Long) arguments.getFirst()), terminate, scope.principal())
+            Math.toIntExact((Long) arguments.getFirst()), terminate, scope.sessionUser())
         .send(scope.services().coordinators());
   }
 

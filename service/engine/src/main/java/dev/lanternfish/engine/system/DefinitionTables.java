@@ -125,7 +125,9 @@ final class DefinitionTables {
             scope -> {
               Principal viewer = scope.principal();
               return scope.catalog().list(Keyspace.ROLES).stream()
-                  .filter(role -> viewer.oversees(role.name()))
+                  .filter(
+                      role ->
+                          viewer.oversees(role.name()) || scope.sessionUser().oversees(role.name()))
                   .toList();
             })
         .text("name", RoleEntry::name)
@@ -147,7 +149,8 @@ final class DefinitionTables {
         each.commits().stream()
             .filter(
                 commit ->
-                    viewer.owns(table.access()) || viewer.oversees(commit.user(), commit.userId()))
+                    viewer.owns(table.access())
+                        || scope.sessionUser().oversees(commit.user(), commit.userId()))
             .forEach(
                 commit -> each.calls().forEach(call -> all.add(new Made(table, commit, call))));
       }

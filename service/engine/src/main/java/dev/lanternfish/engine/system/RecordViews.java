@@ -73,7 +73,7 @@ final class RecordViews {
                         view.condition(),
                         reader.administrator()
                             ? ""
-                            : " AND user_id = %d AND user_name = current_user"
+                            : " AND user_id = %d AND user_name = session_user"
                                 .formatted(reader.id())));
   }
 }

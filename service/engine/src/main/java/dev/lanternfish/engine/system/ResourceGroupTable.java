@@ -49,7 +49,7 @@ final class ResourceGroupTable {
   }
 
   private static List<Row> rows(StatementScope scope) {
-    Principal viewer = scope.principal();
+    Principal viewer = scope.sessionUser();
     List<ResourceGroup> groups =
         viewer.administrator()
             ? ResourceGroup.all(scope.catalog())

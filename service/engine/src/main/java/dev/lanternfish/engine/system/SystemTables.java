@@ -73,7 +73,7 @@ final class SystemTables {
   }
 
   private static List<QueryInfo> queries(StatementScope scope, boolean withPlans) {
-    return scope.services().tracker().list(scope.principal(), withPlans);
+    return scope.services().tracker().list(scope.sessionUser(), withPlans);
   }
 
   private static BuiltInTable<QueryInfo> queries() {
@@ -106,7 +106,7 @@ final class SystemTables {
         BuiltInTable.inSystem(
             "job_history",
             scope -> {
-              Principal viewer = scope.principal();
+              Principal viewer = scope.sessionUser();
               return new JobHistory(scope.services())
                   .all()
                   .filter(job -> viewer.oversees(job.entry().user()))
@@ -253,7 +253,7 @@ final class SystemTables {
   }
 
   private static List<Usage> usage(StatementScope scope) {
-    Principal viewer = scope.principal();
+    Principal viewer = scope.sessionUser();
     long salt = RoleEntry.saltOf(scope.caller().definitions(), viewer.name());
     List<Usage> rows = new ArrayList<>();
     for (UsageEntry entry : scope.services().usage().list()) {

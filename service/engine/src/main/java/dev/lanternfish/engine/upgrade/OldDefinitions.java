@@ -146,7 +146,7 @@ final class OldDefinitions {
 
   /** Stands in for a session of the definition's owner, which only binds. */
   private record Owner(
-      String user,
+      String loginName,
       SqlTransaction work,
       ResolvedNameLog meanings,
       Map<String, ScanSource> pinnedFiles,
