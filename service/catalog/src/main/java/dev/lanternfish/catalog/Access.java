@@ -1,5 +1,6 @@
 package dev.lanternfish.catalog;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Sets;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import java.util.EnumSet;
@@ -8,9 +9,17 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
-/** Who owns an object, and what each other role may do with it. */
-public record Access(String owner, Map<String, Set<Privilege>> grants) {
+/**
+ * Who owns an object, and what each other role may do with it.
+ *
+ * @param policies null for all but a table whose row security has been set
+ */
+public record Access(
+    String owner,
+    Map<String, Set<Privilege>> grants,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowSecurity policies) {
   /** The role that every user belongs to. */
   public static final String PUBLIC = "public";
 
@@ -22,11 +31,19 @@ public record Access(String owner, Map<String, Set<Privilege>> grants) {
   public static final Set<Privilege> ON_FUNCTIONS = Sets.immutableEnumSet(Privilege.EXECUTE);
 
   public static Access ownedBy(String owner) {
-    return new Access(owner, Map.of());
+    return new Access(owner, Map.of(), null);
+  }
+
+  public RowSecurity rowSecurity() {
+    return policies == null ? RowSecurity.NONE : policies;
+  }
+
+  public Access withRowSecurity(RowSecurity changed) {
+    return new Access(owner, grants, changed.equals(RowSecurity.NONE) ? null : changed);
   }
 
   public Access withOwner(String newOwner) {
-    return new Access(newOwner, grants).with(newOwner, Set.of());
+    return new Access(newOwner, grants, policies).with(newOwner, Set.of());
   }
 
   public Access grant(String role, Set<Privilege> privileges) {
@@ -67,6 +84,6 @@ public record Access(String owner, Map<String, Set<Privilege>> grants) {
     Map<String, Set<Privilege>> changed = new TreeMap<>(grants);
     changed.put(role, new TreeSet<>(privileges));
     changed.values().removeIf(Set::isEmpty);
-    return new Access(owner, changed);
+    return new Access(owner, changed, policies);
   }
 }

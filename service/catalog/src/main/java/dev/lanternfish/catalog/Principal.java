@@ -49,20 +49,42 @@ public record Principal(String name, long id, boolean administrator, Set<String>
     return owns(access) || roles.stream().anyMatch(role -> access.of(role).contains(privilege));
   }
 
+  /**
+   * What a table's policies leave to one of this user's commands, which needs its privilege too.
+   */
+  public AllowedRows allowedRows(Privilege command, Access access) {
+    RowSecurity security = access.rowSecurity();
+    if (!security.enabled()
+        || administrator
+        || command == Privilege.TRUNCATE
+        || (owns(access) && !security.forced())) {
+      return AllowedRows.ALL;
+    }
+    return new AllowedRows(
+        false,
+        security.policies().stream().filter(policy -> policy.appliesTo(this, command)).toList());
+  }
+
+  /** Whether this user may read all rows and all columns. */
+  public boolean mayReadAll(Access access) {
+    return may(Privilege.SELECT, access) && allowedRows(Privilege.SELECT, access).all();
+  }
+
+  /** As {@link #mayReadAll}, with the use of the table's schema. */
   public boolean mayRead(CatalogView catalog, TableName table) {
     return catalog
         .get(Keyspace.SCHEMAS, table.schema())
         .filter(schema -> may(Privilege.USAGE, schema.access()))
         .flatMap(
             schema -> catalog.get(Keyspace.RELATIONS, Keyspace.path(schema.name(), table.name())))
-        .filter(relation -> may(Privilege.SELECT, relation.access()))
+        .filter(relation -> mayReadAll(relation.access()))
         .isPresent();
   }
 
   /** The same for a relation that may since have been renamed or dropped. */
   public boolean mayRead(CatalogView catalog, RelationEntry relation) {
     return new RequiredPrivilege.OnSchema(relation.schema(), Privilege.USAGE).isMet(catalog, this)
-        && may(Privilege.SELECT, DroppedRelation.lastAccess(catalog, relation));
+        && mayReadAll(DroppedRelation.lastAccess(catalog, relation));
   }
 
   /** Whether this user may see and cancel the statements of that one. */

@@ -130,9 +130,21 @@ public sealed interface RequiredPrivilege {
 
   /**
    * @param privilege null for ownership, as in the other records
+   * @param rows those that the statement reaches. Only code that applies the policies may ask for
+   *     less than all.
    */
-  record OnRelation(RelationEntry relation, @Nullable Privilege privilege)
+  record OnRelation(RelationEntry relation, @Nullable Privilege privilege, AllowedRows rows)
       implements RequiredPrivilege {
+    /** For all rows, so that a user under a policy does not meet it. */
+    public OnRelation(RelationEntry relation, @Nullable Privilege privilege) {
+      this(relation, privilege, AllowedRows.ALL);
+    }
+
+    /** For a statement that reaches none of the rows. */
+    public static OnRelation grantAlone(RelationEntry relation, Privilege privilege) {
+      return new OnRelation(relation, privilege, AllowedRows.NONE);
+    }
+
     /** Whether the relation's rows pass through the statement. */
     public boolean readsRows() {
       return privilege == Privilege.SELECT
@@ -144,6 +156,12 @@ public sealed interface RequiredPrivilege {
     public void check(CatalogView catalog, Principal user) {
       Access access = DroppedRelation.lastAccess(catalog, relation);
       user.require(privilege, access, relation.kind(), relation.name());
+      if (privilege != null && !user.allowedRows(privilege, access).include(rows)) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "permission denied for table %s: its row-level security no longer allows all rows that this statement reaches"
+                .formatted(relation.name()));
+      }
     }
   }
 

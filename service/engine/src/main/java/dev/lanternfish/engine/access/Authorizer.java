@@ -68,7 +68,11 @@ public final class Authorizer {
                   element ->
                       element instanceof TableElement.Like like
                               && scope.names().builtInTable(like.source()).isEmpty()
-                          ? on(like.source(), Privilege.SELECT)
+                          ? scope.names().find(like.source()).stream()
+                              .map(
+                                  source ->
+                                      RequiredPrivilege.OnRelation.grantAlone(
+                                          source, Privilege.SELECT))
                           : Stream.of());
       case SchemaStatement.CreateView create ->
           create.orReplace() ? replaced(create.name(), create.temporary()) : Stream.of();

@@ -275,6 +275,20 @@ public record StatementScope(
     return tracked.needs().stream().allMatch(this::mayRead);
   }
 
+  /**
+   * Whether row policies choose any rows that the statement reads, in views too. Ask once it is
+   * bound.
+   */
+  public boolean isUnderPolicies() {
+    return tracked.needs().stream().anyMatch(StatementScope::isUnderPolicies);
+  }
+
+  private static boolean isUnderPolicies(RequiredPrivilege need) {
+    return need instanceof RequiredPrivilege.InView inView
+        ? isUnderPolicies(inView.need())
+        : need instanceof RequiredPrivilege.OnRelation on && on.readsRows() && !on.rows().all();
+  }
+
   private boolean mayRead(RequiredPrivilege need) {
     return switch (need) {
       case RequiredPrivilege.InView(var _, RequiredPrivilege.OnRelation inner)

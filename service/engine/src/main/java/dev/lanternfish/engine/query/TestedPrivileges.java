@@ -98,7 +98,8 @@ final class TestedPrivileges {
         .flatMap(
             relation ->
                 held(possible, relation.access())
-                    .map(privilege -> new RequiredPrivilege.OnRelation(relation, privilege)));
+                    .map(
+                        privilege -> RequiredPrivilege.OnRelation.grantAlone(relation, privilege)));
   }
 
   private Stream<RequiredPrivilege> onSchemas() {

@@ -174,9 +174,7 @@ record RelationInfo(StatementScope scope, QualifiedName name, @Nullable Relation
 
   /** Only for a user who may read the table. To a view's reader it would count the hidden rows. */
   <T> Optional<T> size(Function<Table, T> measure) {
-    return scope.principal().may(AccessStatement.Privilege.SELECT, access())
-        ? stored(measure)
-        : Optional.empty();
+    return scope.principal().mayReadAll(access()) ? stored(measure) : Optional.empty();
   }
 
   boolean isStored() {
