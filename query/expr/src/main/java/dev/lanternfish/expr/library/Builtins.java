@@ -18,6 +18,7 @@ public final class Builtins {
     ByteFunctions.declare(LIBRARY);
     Bucketing.declare(LIBRARY);
     RegexFunctions.declare(LIBRARY);
+    SearchFunctions.declare(LIBRARY);
     DateTimeOperators.declare(LIBRARY);
     DateTimeFunctions.declare(LIBRARY);
     Extraction.declare(LIBRARY);

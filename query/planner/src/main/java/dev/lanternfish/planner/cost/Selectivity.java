@@ -79,7 +79,7 @@ public final class Selectivity {
             case "=" -> ofEquality(arguments, input);
             case "<>" -> 1 - ofEquality(arguments, input);
             case "<", "<=", ">", ">=" -> RANGE;
-            case "~~", "~~*", "~", "~*" -> PATTERN;
+            case "~~", "~~*", "~", "~*", "search" -> PATTERN;
             case "!~~", "!~~*", "!~", "!~*" -> 1 - PATTERN;
             default -> OTHER;
           };

@@ -56,6 +56,8 @@ final class CallBinder {
           List.of("years", "months", "weeks", "days", "hours", "mins", "secs"),
           "ai_chunks",
           List.of("text", "tokens", "overlap"),
+          "search",
+          List.of("text", "query", "language"),
           "jsonb_set",
           List.of("jsonb_in", "path", "replacement", "create_if_missing"),
           "jsonb_insert",
@@ -177,6 +179,9 @@ final class CallBinder {
   private Term builtin(String name, List<Term> arguments) {
     if (FileFunctions.isInternal(name)) {
       return new AttachmentBinder(scope).readFile(name, arguments);
+    }
+    if (SearchBinder.isSearch(name)) {
+      return new SearchBinder(typing).bind(name, arguments);
     }
     if (arguments.size() == 1 && name.equals("pg_typeof")) {
       return Terms.text(arguments.getFirst().type().unbounded().toString());

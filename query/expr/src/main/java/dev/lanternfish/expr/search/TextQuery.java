@@ -1,0 +1,75 @@
+package dev.lanternfish.expr.search;
+
+import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.core.SqlException;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A parsed query. A text matches if it meets one phrase of each clause. Without clauses, none does.
+ *
+ * @param terms the distinct ones, to which the phrases refer by index
+ */
+public record TextQuery(Language language, List<Term> terms, List<List<Phrase>> clauses) {
+  public static final int MOST_TERMS = 1000;
+
+  /** It stands for the words that have this stem, and for those whose stem has this prefix. */
+  public record Term(String stem, @Nullable String prefix) {
+    public boolean covers(String other) {
+      return other.equals(stem) || (prefix != null && other.startsWith(prefix));
+    }
+  }
+
+  /**
+   * One term, or several in a row.
+   *
+   * @param excluded whether it is met by the texts that lack it
+   */
+  public record Phrase(List<Integer> terms, boolean excluded) {
+    /**
+     * @param positions gives the ascending positions in one text of the phrase's nth term
+     */
+    public boolean occursAt(IntFunction<IntList> positions) {
+      IntList starts = positions.apply(0);
+      for (int i = 0; i < starts.size(); i++) {
+        int found = 1;
+        while (found < terms.size()
+            && Collections.binarySearch(positions.apply(found), starts.getInt(i) + found) >= 0) {
+          found++;
+        }
+        if (found == terms.size()) {
+          return true;
+        }
+        CancellationCheck.spend(found);
+      }
+      return false;
+    }
+  }
+
+  /** Fails only for an unknown language, or with 54000 for too many terms. */
+  public static TextQuery parse(String query, String language) {
+    return new QueryParser(query, Language.named(language), new Words()).parse();
+  }
+
+  public static boolean isValid(String query, String language) {
+    try {
+      var _ = parse(query, language);
+      return true;
+    } catch (SqlException _) {
+      return false;
+    }
+  }
+
+  /** The terms that add to a score, which are those outside the excluded phrases. */
+  public List<Integer> scoredTerms() {
+    return clauses.stream()
+        .flatMap(List::stream)
+        .filter(phrase -> !phrase.excluded())
+        .flatMap(phrase -> phrase.terms().stream())
+        .distinct()
+        .toList();
+  }
+}
