@@ -2,6 +2,7 @@ package dev.lanternfish.sql;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
@@ -149,6 +150,9 @@ public interface BinderCatalog {
   default Term noteResult(UserFunction function, Term result) {
     return result;
   }
+
+  /** Takes note of an expression of which the bound statement has only the value. */
+  default void noteEvaluated(Expr constant) {}
 
   /** Takes note that a term over rows has been rewritten as one over groups. */
   default void noteCopy(Term original, Term copy) {}

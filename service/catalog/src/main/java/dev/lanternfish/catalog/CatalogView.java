@@ -159,8 +159,12 @@ public final class CatalogView {
   }
 
   /** That of the commit which last wrote an entry. */
-  long version(Keyspace<?> space, String name) {
+  public long version(Keyspace<?> space, String name) {
     return base.version(space.key(name));
+  }
+
+  CatalogSnapshot base() {
+    return base;
   }
 
   Change change() {

@@ -75,6 +75,13 @@ final class NodeCommand extends ServerCommand {
   String dataDisk = "";
 
   @Option(
+      names = "--result-cache",
+      defaultValue = "${env:LANTERNFISH_RESULT_CACHE}",
+      description =
+          "How much memory a coordinator fills with the results of queries. By default 2%% of --memory. 0m for none.")
+  @Nullable String resultCache;
+
+  @Option(
       names = "--name",
       description = "Unique in the cluster. By default made from the role, address and directory.")
   @Nullable String name;
@@ -141,6 +148,7 @@ final class NodeCommand extends ServerCommand {
         memory,
         answerDiskBytes(),
         NodeMemory.parseBytes(dataDisk),
+        resultCache == null ? memory.resultCacheBytes() : NodeMemory.parseBytes(resultCache),
         new Secrets(System.getenv()),
         tlsCert == null || tlsKey == null ? null : new NodeConfig.Certificate(tlsCert, tlsKey));
   }

@@ -45,6 +45,7 @@ import dev.lanternfish.engine.query.Erasures;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StagedGenerations;
 import dev.lanternfish.engine.query.ViewGenerations;
+import dev.lanternfish.engine.results.ResultCache;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.engine.session.Sessions;
 import dev.lanternfish.engine.system.BuiltInCatalog;
@@ -120,7 +121,8 @@ public final class Coordinator implements Backend, AutoCloseable {
       Catalog catalog,
       Storage storage,
       StatementRunner runner,
-      ModelCalls calls) {
+      ModelCalls calls,
+      ResultCache results) {
     var coordinators = new Coordinators(rpc, cluster.membership());
     var usage = new UsageLedger(catalog, coordinators);
     var limits = new DailyLimits(catalog, coordinators, usage);
@@ -161,7 +163,7 @@ public final class Coordinator implements Backend, AutoCloseable {
         Lifetimes.GET, _ -> JobEntry.answerLifetimes(new CatalogView(catalog.snapshot())));
     optimizer = new AutoOptimizer(services, new MergeWorkers(rpc, cluster.membership()));
     jobMeters = new JobMeters(jobs);
-    sessions = new Sessions(services, jobs);
+    sessions = new Sessions(services, jobs, results);
     revocations = new Revocations(services, sessions);
     watch = new CatalogWatch(services, versions, jobs, revocations::enforce);
   }

@@ -15,6 +15,7 @@ import dev.lanternfish.cluster.NodeLoad;
 import dev.lanternfish.cluster.node.ControlPlane;
 import dev.lanternfish.core.model.ModelCaller;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.engine.results.ResultCache;
 import dev.lanternfish.engine.session.CollectingClient;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
@@ -69,7 +70,8 @@ class EarlyCancelTest {
           (_, _, _, _) -> {
             throw new IllegalStateException("the statement ran");
           },
-          new NoCalls());
+          new NoCalls(),
+          new ResultCache(0));
   private boolean statementHasArrived;
   private final Client client =
       new CollectingClient("test") {

@@ -16,6 +16,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.attachment.LocationFiles;
 import dev.lanternfish.engine.Coordinator;
 import dev.lanternfish.engine.job.MergeWorkers;
+import dev.lanternfish.engine.results.ResultCache;
 import dev.lanternfish.exec.memory.MemoryPool;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
@@ -177,8 +178,9 @@ public final class Node implements AutoCloseable {
                 new NodeServices(rpc, cluster, storage, calls, memory, directory.spill())));
     metrics.watch(load, () -> cluster.membership().members().size());
     GatewayCounters.serve(rpc);
-    CacheErasure.serve(rpc, dataCache);
-    own(CacheErasure.clearWhileDropped(cluster, dataCache));
+    var results = new ResultCache(config.resultCacheBytes());
+    CacheErasure.serve(rpc, dataCache, results);
+    own(CacheErasure.clearWhileDropped(cluster, dataCache, results));
     storage.eraseCopiesWith(keys -> CacheErasure.erase(rpc, cluster.membership(), keys));
 
     if (sql == null) {
@@ -203,7 +205,9 @@ public final class Node implements AutoCloseable {
           .start();
     } else {
       Coordinator coordinator =
-          own(new Coordinator(rpc, cluster, catalog, storage, new Scheduler(tasks), calls));
+          own(
+              new Coordinator(
+                  rpc, cluster, catalog, storage, new Scheduler(tasks), calls, results));
       drain = coordinator::drain;
       rotation.requireCurrentSecret(catalog);
       join();

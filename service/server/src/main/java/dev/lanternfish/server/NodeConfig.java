@@ -19,6 +19,7 @@ public record NodeConfig(
     NodeMemory memory,
     long answerDiskBytes,
     long dataDiskBytes,
+    long resultCacheBytes,
     Secrets secrets,
     @Nullable Certificate certificate) {
   /** PEM files for SQL clients and the console. Without them the node signs its own certificate. */

@@ -37,6 +37,11 @@ public record NodeMemory(long totalBytes) {
     return share(0.68);
   }
 
+  /** The part of a coordinator's heap for the results of repeated queries, unless that is set. */
+  public long resultCacheBytes() {
+    return heapBytes() / 32;
+  }
+
   /** Network buffers. */
   public long directBytes() {
     return share(0.12);

@@ -21,7 +21,7 @@ record Environment(
 
   static Environment start(BinderCatalog catalog, StatementContext context, Parameters parameters) {
     Findings findings = new Findings();
-    Typing typing = new Typing(context, parameters, findings);
+    Typing typing = new Typing(context, parameters, findings, catalog::noteEvaluated);
     return new Environment(catalog, typing, findings, parameters, Map.of(), false);
   }
 

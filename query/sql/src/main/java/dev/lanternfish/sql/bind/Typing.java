@@ -16,6 +16,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -33,8 +34,17 @@ final class Typing {
   private final StatementContext context;
   private final Parameters parameters;
   private final Findings findings;
+  private final Consumer<Expr> evaluated;
 
-  Typing(StatementContext context, Parameters parameters, Findings findings) {
+  /**
+   * @param evaluated hears of each expression that is evaluated while binding
+   */
+  Typing(
+      StatementContext context,
+      Parameters parameters,
+      Findings findings,
+      Consumer<Expr> evaluated) {
+    this.evaluated = evaluated;
     this.context = context;
     this.parameters = parameters;
     this.findings = findings;
@@ -227,6 +237,7 @@ final class Typing {
   }
 
   private @Nullable Object evaluate(Expr expr) {
+    evaluated.accept(expr);
     return ConstantFolder.foldOrFail(expr, context) instanceof Expr.Constant constant
         ? constant.value()
         : ConstantFolder.evaluate(expr, context);

@@ -31,6 +31,9 @@ public enum Setting {
   MODEL_SEARCH_ORDER("model_search_order", "learned", SettingValues.oneOf("learned", "plain")),
   MODEL_SUB_BATCH("model_sub_batch", "16", SettingValues.integer(1, 65_536)),
 
+  /** Whether a repeated query may get an earlier result. See journal/result-cache.md. */
+  RESULT_CACHE("result_cache", "on", SettingValues::onOff),
+
   /** Whether each statement ends with a notice of where its time went. */
   REPORT_TIME("report_time", "off", SettingValues::onOff),
 

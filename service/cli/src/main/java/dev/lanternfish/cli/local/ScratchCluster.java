@@ -6,10 +6,18 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.Map;
 
-/** A temporary directory and its cluster, both gone when this is closed or the program ends. */
+/**
+ * A temporary directory and its cluster, both gone when this is closed or the program ends. Tests
+ * and benchmarks repeat a query in order to run it, so the cluster caches no results unless its
+ * environment says otherwise.
+ */
 public final class ScratchCluster implements AutoCloseable {
+  public static final Map<String, String> NO_RESULT_CACHE =
+      Map.of("LANTERNFISH_RESULT_CACHE", "0m");
+
   private final Path dir;
   private final LocalCluster cluster;
 
@@ -23,7 +31,9 @@ public final class ScratchCluster implements AutoCloseable {
 
   public ScratchCluster(Map<String, String> nodeEnvironment, Hosts hosts) throws IOException {
     dir = Files.createTempDirectory("lanternfish-");
-    cluster = new LocalCluster(dir, nodeEnvironment, hosts);
+    Map<String, String> environment = new HashMap<>(NO_RESULT_CACHE);
+    environment.putAll(nodeEnvironment);
+    cluster = new LocalCluster(dir, environment, hosts);
     Runtime.getRuntime()
         .addShutdownHook(
             new Thread(

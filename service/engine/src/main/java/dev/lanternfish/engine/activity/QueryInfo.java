@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param job the job that it runs, if any
  * @param rows returned or written; known once it has finished
+ * @param cached whether it got the result of an equal query, and did not run
  * @param plan null unless it was asked for
  */
 public record QueryInfo(
@@ -22,6 +23,7 @@ public record QueryInfo(
     Instant started,
     @Nullable Instant ended,
     long rows,
+    boolean cached,
     Progress progress,
     long bufferedBytes,
     List<SiteUsage> sites,
@@ -71,6 +73,7 @@ public record QueryInfo(
         started,
         ended,
         rows,
+        cached,
         progress,
         bufferedBytes,
         sites,
@@ -90,6 +93,7 @@ public record QueryInfo(
         started,
         Instant.now(),
         rows,
+        cached,
         progress.completed(rows),
         0,
         sites,

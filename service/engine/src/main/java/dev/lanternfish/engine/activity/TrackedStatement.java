@@ -94,6 +94,8 @@ public final class TrackedStatement {
   private volatile long rows;
   private volatile boolean acted;
   private volatile boolean hidesRows;
+  private volatile boolean cached;
+  private volatile boolean awaitsAnother;
   private volatile CompletableFuture<Boolean> recordKept = CompletableFuture.completedFuture(true);
   private volatile @Nullable StartRecord recordStart;
   private volatile @Nullable CompletableFuture<?> startRecord;
@@ -251,6 +253,15 @@ public final class TrackedStatement {
     }
   }
 
+  /** Notes that it gets another statement's result, which it reads as it would the tables. */
+  public void readCachedResult() {
+    cached = true;
+    if (recordStart instanceof StartRecord record && StatementRecords.readsRows(needs)) {
+      recordStart = null;
+      startRecord = record.store(needs());
+    }
+  }
+
   /** Must return before anything that the statement has read is used. */
   public void awaitStartRecord() {
     CompletableFuture<?> write = startRecord;
@@ -264,7 +275,7 @@ public final class TrackedStatement {
     return recordKept;
   }
 
-  boolean isCancelled() {
+  public boolean isCancelled() {
     return cancelled.isDone();
   }
 
@@ -317,6 +328,16 @@ public final class TrackedStatement {
       throw SqlException.from(result.exceptionNow());
     }
     return result.join();
+  }
+
+  /** As {@link #await}, for what another statement does in its place. It shows as queued. */
+  public <T> T awaitAnother(CompletableFuture<T> result) {
+    awaitsAnother = true;
+    try {
+      return await(result);
+    } finally {
+      awaitsAnother = false;
+    }
   }
 
   /** Runs a step whose requests to a silent store are left if the statement is cancelled. */
@@ -587,10 +608,11 @@ public final class TrackedStatement {
         user,
         job,
         sql,
-        state(heldFor != null || (stats != null && stats.queued())),
+        state(heldFor != null || awaitsAnother || (stats != null && stats.queued())),
         started,
         ended,
         rows,
+        cached,
         own.withSpending(own.calls().plus(batched.get())),
         stats == null || hidesRows ? 0 : stats.bufferedBytes(),
         sites(),

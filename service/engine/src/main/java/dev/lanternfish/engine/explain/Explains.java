@@ -58,7 +58,7 @@ public final class Explains {
     long start = System.nanoTime();
     Result result =
         statement instanceof DataStatement.Query query
-            ? new Queries(scope).select(query, Long.MAX_VALUE)
+            ? new Queries(scope).select(new Queries(scope).bindQuery(query), Long.MAX_VALUE)
             : new Writes(scope).run(statement);
     long rows =
         result instanceof Result.Rows made ? made.stream().discard() : scope.tracked().rows();

@@ -12,6 +12,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.LookUpKeys;
 import dev.lanternfish.sql.BoundStatement;
+import dev.lanternfish.sql.CatalogFunction;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.syntax.QualifiedName;
@@ -20,8 +21,10 @@ import dev.lanternfish.tables.ConflictException;
 import dev.lanternfish.tables.TableEntry;
 import dev.lanternfish.tables.TableName;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -30,10 +33,17 @@ import org.jspecify.annotations.Nullable;
  * nothing, since it also serves Parse and EXPLAIN.
  */
 final class BindingEffects {
+  /** The catalog functions whose values follow from the role and the settings alone. */
+  private static final Set<String> OF_ROLE_AND_SETTINGS =
+      Set.of("current_database", "current_setting", "current_user", "version");
+
   /** The gateways of the models that the statement names. */
   final Set<String> gateways = new HashSet<>();
 
   final Set<Model> models = new HashSet<>();
+
+  /** The tables, views and functions that the statement uses, by their keys. */
+  final Map<String, RelationEntry> relations = new HashMap<>();
 
   private final Set<TableName> read = new HashSet<>();
   private final Set<TableName> insertedInto = new HashSet<>();
@@ -41,12 +51,28 @@ final class BindingEffects {
   private boolean readsCatalog;
   private boolean hasActions;
   private boolean acting;
+  private boolean repeatable = true;
   private @Nullable String foreignSight;
 
   /** Whether a function such as {@code set_config} may have its effect now. */
   boolean mayAct() {
     hasActions = true;
     return acting;
+  }
+
+  /** Notes that the same text may be bound to other values next time, on the same catalog. */
+  void noteUnrepeatable() {
+    repeatable = false;
+  }
+
+  /** The parts of an inlined function are judged like any others. */
+  void call(String name, CatalogFunction function) {
+    repeatable &=
+        function instanceof CatalogFunction.Inlined || OF_ROLE_AND_SETTINGS.contains(name);
+  }
+
+  boolean isRepeatable() {
+    return repeatable;
   }
 
   boolean hasActions() {
@@ -70,6 +96,7 @@ final class BindingEffects {
   }
 
   void use(RelationEntry relation, Privilege privilege) {
+    relations.put(relation.key(), relation);
     readsCatalog |=
         relation.body() instanceof RelationEntry.Outside && privilege == Privilege.SELECT;
     if (relation.body() instanceof RelationEntry.Stored) {

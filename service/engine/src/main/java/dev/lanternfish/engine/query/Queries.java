@@ -54,7 +54,10 @@ public final class Queries {
 
   /** Binds a statement that is about to run. */
   public BoundStatement bind(DataStatement statement) {
-    var effects = new BindingEffects();
+    return bind(statement, new BindingEffects());
+  }
+
+  private BoundStatement bind(DataStatement statement, BindingEffects effects) {
     Supplier<BoundStatement> bind =
         () -> binder(new StatementCatalog(scope, effects)).bind(statement, scope.parameters());
     BoundStatement bound = bind.get();
@@ -73,6 +76,13 @@ public final class Queries {
     return bound;
   }
 
+  public BoundQuery bindQuery(DataStatement.Query query) {
+    var effects = new BindingEffects();
+    var bound = (BoundStatement.Rows) bind(query, effects);
+    return new BoundQuery(
+        bound.query(), bound.columns(), effects.relations.values(), effects.isRepeatable());
+  }
+
   /** Runs a query for its pages. */
   public RowStream stream(Query query) {
     return strategies.stream(planToRun(query, null, Long.MAX_VALUE), Map.of());
@@ -81,25 +91,21 @@ public final class Queries {
   /**
    * @param rowLimit how many rows the client asks for at first, or {@code Long.MAX_VALUE}
    */
-  public Result.Rows select(DataStatement.Query query, long rowLimit) {
+  public Result.Rows select(BoundQuery query, long rowLimit) {
     return run(query, rowLimit, new StrategyRunner(scope, new Executions(scope, learnsOrder())));
   }
 
   /** As {@link #select}, for rows that are written out. Its searches keep the plain order. */
   public Result.Rows export(DataStatement.Query query) {
-    return run(query, Long.MAX_VALUE, strategies);
+    return run(bindQuery(query), Long.MAX_VALUE, strategies);
   }
 
   private boolean learnsOrder() {
     return LearnedSearches.areAllowed(scope.caller().settings());
   }
 
-  private Result.Rows run(DataStatement.Query query, long rowLimit, StrategyRunner runner) {
-    var bound = (BoundStatement.Rows) bind(query);
-    return new Result.Rows(
-        bound.columns(),
-        runner.stream(planToRun(bound.query(), null, rowLimit), Map.of()),
-        "SELECT %d");
+  private Result.Rows run(BoundQuery bound, long rowLimit, StrategyRunner runner) {
+    return bound.withRows(runner.stream(planToRun(bound.query(), null, rowLimit), Map.of()));
   }
 
   public PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {

@@ -13,8 +13,10 @@ import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.expr.library.Repeatable;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Term;
@@ -148,6 +150,7 @@ public final class StatementCatalog implements BinderCatalog {
       throw BinderCatalog.hasNoHistory(table.name());
     }
     readsThePast = true;
+    effects.noteUnrepeatable();
     RelationEntry entry = entry(table.name());
     Table past =
         scope
@@ -432,6 +435,7 @@ public final class StatementCatalog implements BinderCatalog {
       used.add(Dependency.on(function.written(), function.signature(), List.of()));
     }
     RelationEntry entry = entry(function.signature());
+    effects.use(entry, Privilege.EXECUTE);
     StatementCatalog body = enter(entry);
     body.require(new RequiredPrivilege.OnRelation(handedOn(entry), Privilege.EXECUTE));
     return body;
@@ -444,6 +448,13 @@ public final class StatementCatalog implements BinderCatalog {
             .anyMatch(release -> release.function() == oid)
         ? scope.released().note(result, oid)
         : result;
+  }
+
+  @Override
+  public void noteEvaluated(Expr constant) {
+    if (!Repeatable.isExpression(constant)) {
+      effects.noteUnrepeatable();
+    }
   }
 
   @Override
@@ -589,10 +600,11 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public Optional<CatalogFunction> function(String name, int argumentCount) {
-    return scope
-        .system()
-        .function(name, argumentCount, scope, effects::mayAct)
-        .map(found -> inOthersView ? TestedPrivileges.watching(name, found, scope) : found);
+    Optional<CatalogFunction> function =
+        scope.system().function(name, argumentCount, scope, effects::mayAct);
+    function.ifPresent(found -> effects.call(name, found));
+    return function.map(
+        found -> inOthersView ? TestedPrivileges.watching(name, found, scope) : found);
   }
 
   private RelationEntry entry(QualifiedName name) {

@@ -18,6 +18,8 @@ import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.query.Queries;
 import dev.lanternfish.engine.query.Result;
 import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.results.CachedQueries;
+import dev.lanternfish.engine.results.ResultCache;
 import dev.lanternfish.engine.write.Writes;
 import dev.lanternfish.pgwire.Client;
 import dev.lanternfish.pgwire.Notice;
@@ -41,9 +43,16 @@ final class Dispatcher {
   private final SessionCommands session;
   private final TransactionBlock transaction;
   private final Jobs jobs;
+  private final ResultCache results;
   private final Client client;
 
-  Dispatcher(SessionCommands session, TransactionBlock transaction, Jobs jobs, Client client) {
+  Dispatcher(
+      SessionCommands session,
+      TransactionBlock transaction,
+      Jobs jobs,
+      ResultCache results,
+      Client client) {
+    this.results = results;
     this.session = session;
     this.transaction = transaction;
     this.jobs = jobs;
@@ -123,7 +132,7 @@ final class Dispatcher {
     }
     Authorizer.authorize(scope, statement);
     return switch (statement) {
-      case DataStatement.Query query -> new Queries(scope).select(query, maxRows);
+      case DataStatement.Query query -> new CachedQueries(results, scope).select(query, maxRows);
       case DataStatement write -> new Writes(scope).run(write);
       case SchemaStatement ddl -> {
         scope.transaction().writeHeldRows();

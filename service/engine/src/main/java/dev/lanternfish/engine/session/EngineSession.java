@@ -17,6 +17,7 @@ import dev.lanternfish.engine.query.OutsideSnapshots;
 import dev.lanternfish.engine.query.ResolvedNameLog;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.engine.results.ResultCache;
 import dev.lanternfish.expr.function.Signature;
 import dev.lanternfish.pgwire.CancelKey;
 import dev.lanternfish.pgwire.Client;
@@ -75,6 +76,7 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   EngineSession(
       Services services,
       Jobs jobs,
+      ResultCache results,
       Login login,
       UserTurns.Line turns,
       SessionSettings settings,
@@ -91,7 +93,8 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
     this.onClose = onClose;
     transaction = new TransactionBlock(services, this, login.user(), settings);
     runningScript = SessionMemory.OF_THIS_NODE.charge(login.user());
-    dispatcher = new Dispatcher(new SessionCommands(this, transaction), transaction, jobs, client);
+    dispatcher =
+        new Dispatcher(new SessionCommands(this, transaction), transaction, jobs, results, client);
     runner = new PortalRunner(this, transaction, services.tracker(), client, dispatcher, cancels);
     statements =
         new Registry<>(

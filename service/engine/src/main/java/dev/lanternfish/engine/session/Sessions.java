@@ -14,6 +14,7 @@ import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.engine.ddl.RelationCommands;
 import dev.lanternfish.engine.job.Jobs;
 import dev.lanternfish.engine.query.Services;
+import dev.lanternfish.engine.results.ResultCache;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.pgwire.CancelKey;
 import dev.lanternfish.pgwire.Client;
@@ -48,6 +49,7 @@ public final class Sessions {
   private final Services services;
   private final UserTurns turns = new UserTurns();
   private final Jobs jobs;
+  private final ResultCache results;
   private final Map<Integer, EngineSession> open = new ConcurrentHashMap<>();
 
   /** The temporary schemas that had no session at the last clean-up, nor at any look since. */
@@ -59,7 +61,8 @@ public final class Sessions {
   private boolean stopping;
   private final CountDownLatch allEnded = new CountDownLatch(1);
 
-  public Sessions(Services services, Jobs jobs) {
+  public Sessions(Services services, Jobs jobs, ResultCache results) {
+    this.results = results;
     this.services = services;
     this.jobs = jobs;
     services.coordinators().answer(CANCEL, this::cancelLocal);
@@ -109,6 +112,7 @@ public final class Sessions {
         new EngineSession(
             services,
             jobs,
+            results,
             login,
             turns.of(login.user()),
             settings,

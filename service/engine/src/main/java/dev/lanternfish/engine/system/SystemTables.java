@@ -90,7 +90,8 @@ final class SystemTables {
         .text("coordinator", QueryInfo::coordinator)
         .instant("started_at", QueryInfo::started)
         .instant("ended_at", QueryInfo::ended)
-        .text("resource_group", query -> query.progress().group());
+        .text("resource_group", query -> query.progress().group())
+        .bool("cached", QueryInfo::cached);
   }
 
   private static BuiltInTable<Job> jobs() {

@@ -18,6 +18,7 @@ import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.engine.Coordinator;
 import dev.lanternfish.engine.activity.QueryInfo;
 import dev.lanternfish.engine.coordination.Coordinators;
+import dev.lanternfish.engine.results.ResultCache;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.RpcServer;
@@ -118,7 +119,8 @@ public final class ScriptedCoordinator implements AutoCloseable {
               started.add(plan);
               return plan;
             },
-            noCalls());
+            noCalls(),
+            new ResultCache(0));
     Bootstrap.ensure(catalog, "password");
   }
 

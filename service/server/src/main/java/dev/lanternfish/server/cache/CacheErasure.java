@@ -4,6 +4,7 @@ import com.google.common.collect.Lists;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.engine.coordination.Periodic;
+import dev.lanternfish.engine.results.ResultCache;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
@@ -16,7 +17,9 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Makes the nodes delete their copies of the files that are collected. */
+/**
+ * Makes the nodes delete their copies of the files that are collected, and their cached results.
+ */
 public final class CacheErasure {
   private static final Logger LOG = LoggerFactory.getLogger(CacheErasure.class);
   private static final int KEYS_IN_A_REQUEST = 500;
@@ -28,17 +31,18 @@ public final class CacheErasure {
 
   private CacheErasure() {}
 
-  public static void serve(Rpc rpc, RangeCache cache) {
+  public static void serve(Rpc rpc, RangeCache cache, ResultCache results) {
     rpc.handleBlocking(
         ERASE,
         (_, request) -> {
+          results.clear();
           cache.erase(request.keys());
           return true;
         });
   }
 
   /** A node hears of no erasure while it is no member, so it then keeps no copy. */
-  public static Periodic clearWhileDropped(Cluster cluster, RangeCache cache) {
+  public static Periodic clearWhileDropped(Cluster cluster, RangeCache cache, ResultCache results) {
     Membership membership = cluster.membership();
     var dropped = new AtomicBoolean();
     membership.onChange(
@@ -54,6 +58,7 @@ public final class CacheErasure {
         Duration.ofSeconds(1),
         () -> {
           if (dropped.getAndSet(false) || membership.isCutOff()) {
+            results.clear();
             cache.clear();
           }
         });

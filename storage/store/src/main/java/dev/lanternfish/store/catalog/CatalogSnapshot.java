@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonProperty;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Maps;
 import dev.lanternfish.core.Json;
+import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -133,6 +134,23 @@ public final class CatalogSnapshot {
       values.put(entry.getKey().substring(prefix.length()), entry.getValue().as(type));
     }
     return values;
+  }
+
+  /** The {@link #version(String)} of each key whose part before its first slash passes a test. */
+  public Map<String, Long> versions(Predicate<String> kinds) {
+    Map<String, Long> versions = new HashMap<>();
+    Map.Entry<String, Versioned> entry = entries.firstEntry();
+    while (entry != null) {
+      String key = entry.getKey();
+      int slash = key.indexOf('/');
+      if (slash < 0 || kinds.test(key.substring(0, slash))) {
+        versions.put(key, entry.getValue().version());
+        entry = entries.higherEntry(key);
+      } else {
+        entry = entries.ceilingEntry(key.substring(0, slash) + (char) ('/' + 1));
+      }
+    }
+    return versions;
   }
 
   /** How the catalog would look after a change: a transaction's view of its own writes. */

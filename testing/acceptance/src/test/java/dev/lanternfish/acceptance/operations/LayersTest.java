@@ -37,7 +37,7 @@ class LayersTest {
   void theEngineHasLayers() {
     checkTopDown(
         "dev.lanternfish.engine",
-        "upgrade system session admin explain job notify copy batch write ddl access query estimate recall proxy prepare activity audit metrics coordination");
+        "upgrade system session admin explain job notify copy batch write ddl access results query estimate recall proxy prepare activity audit metrics coordination");
   }
 
   @Test

@@ -1,6 +1,7 @@
 package dev.lanternfish.bench.faults;
 
 import dev.lanternfish.bench.faults.Event.Reply;
+import dev.lanternfish.bench.session.Uncached;
 import dev.lanternfish.cli.demo.Sql;
 import java.sql.DriverManager;
 import java.sql.SQLException;
@@ -114,9 +115,7 @@ final class Client implements AutoCloseable {
   private Sql session(int coordinator) throws SQLException {
     Sql session = sessions.get(coordinator);
     if (session == null || session.connection().isClosed()) {
-      Properties properties = new Properties();
-      properties.setProperty("user", logins.user());
-      properties.setProperty("password", logins.password());
+      Properties properties = Uncached.login(logins.user(), logins.password());
       properties.setProperty("loginTimeout", "10");
       properties.setProperty("socketTimeout", Long.toString(PATIENCE.toSeconds()));
       session = new Sql(DriverManager.getConnection(logins.urls().get(coordinator), properties));

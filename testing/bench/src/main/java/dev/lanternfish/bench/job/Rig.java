@@ -7,6 +7,7 @@ import static com.google.common.collect.MoreCollectors.onlyElement;
 import com.google.common.collect.HashMultiset;
 import dev.lanternfish.bench.faults.StoreNodes;
 import dev.lanternfish.bench.session.RetryingSession;
+import dev.lanternfish.bench.session.Uncached;
 import dev.lanternfish.cli.demo.DigestCheck;
 import dev.lanternfish.cli.demo.JobReport;
 import dev.lanternfish.cli.demo.OvernightJob;
@@ -155,12 +156,14 @@ final class Rig implements AutoCloseable {
 
   /** Connects as the administrator to the first coordinator that is up. */
   Sql connect() throws SQLException {
-    return new Sql(DriverManager.getConnection(url, "admin", password));
+    return new Sql(DriverManager.getConnection(url, Uncached.login("admin", password)));
   }
 
   /** Connects to any coordinator that is up. */
   Sql connect(String user, String userPassword) throws SQLException {
-    return new Sql(DriverManager.getConnection(url + "?loadBalanceHosts=true", user, userPassword));
+    return new Sql(
+        DriverManager.getConnection(
+            url + "?loadBalanceHosts=true", Uncached.login(user, userPassword)));
   }
 
   /** Connects as the administrator to any coordinator that is up. */
@@ -199,6 +202,7 @@ final class Rig implements AutoCloseable {
   /** Starts all nodes again, each with a cache of this size for the tables of its own MinIO. */
   void restartWithDataDisk(String size) throws IOException, InterruptedException {
     Map<String, String> environment = new HashMap<>(StoreNodes.ENVIRONMENT);
+    environment.putAll(ScratchCluster.NO_RESULT_CACHE);
     environment.put("LANTERNFISH_DATA_DISK", size);
     cluster().down();
     new LocalCluster(scratch.dir(), environment).up();

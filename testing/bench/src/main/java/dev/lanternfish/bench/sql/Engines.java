@@ -6,6 +6,7 @@ import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.ClusterShape;
 import dev.lanternfish.cli.local.LocalCluster;
 import dev.lanternfish.cli.local.LocalNode;
+import dev.lanternfish.cli.local.ScratchCluster;
 import dev.lanternfish.server.NodeMemory;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -40,7 +41,7 @@ final class Engines implements AutoCloseable {
   /** Starts the cluster that an earlier run left in a folder, or else a new one. */
   static LocalCluster startCluster(Path dir, int workers, NodeMemory workerMemory)
       throws IOException, InterruptedException {
-    LocalCluster cluster = new LocalCluster(dir);
+    LocalCluster cluster = new LocalCluster(dir, ScratchCluster.NO_RESULT_CACHE);
     cluster.up(
         cluster
             .shape()

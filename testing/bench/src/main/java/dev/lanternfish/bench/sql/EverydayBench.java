@@ -69,7 +69,7 @@ public final class EverydayBench implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException, SQLException {
     try (ScratchCluster scratch = new ScratchCluster()) {
       Path dir = keep == null ? scratch.dir() : Files.createDirectories(keep.toAbsolutePath());
-      LocalCluster cluster = new LocalCluster(dir);
+      LocalCluster cluster = new LocalCluster(dir, ScratchCluster.NO_RESULT_CACHE);
       cluster.up(
           cluster
               .shape()

@@ -1,0 +1,2 @@
+/** Keeps the results of queries that may be repeated. */
+package dev.lanternfish.engine.results;
