@@ -35,6 +35,22 @@ public interface BinderCatalog {
   /** Fails with 42501 unless the user holds the privilege. */
   void checkPrivilege(Relation relation, Privilege privilege);
 
+  /**
+   * Empty if the command reaches all rows. Otherwise {@link #checkPrivilege} has allowed it only on
+   * condition that these are applied.
+   */
+  default Optional<RowPolicies> policies(Relation.Table table, Privilege command) {
+    return Optional.empty();
+  }
+
+  /** Is told of each policy's condition once it is bound. Fails with 0A000 if it calls a model. */
+  default void checkPolicy(Query condition) {}
+
+  /** A cheaper form of a {@link #function} that holds for these arguments at this place. */
+  default Optional<CatalogFunction> shortcut(String name, List<Term> arguments) {
+    return Optional.empty();
+  }
+
   /** As for SELECT, though it reads only the rows that the statement writes. */
   default void checkReturning(Relation.Table table) {
     checkPrivilege(table, Privilege.SELECT);

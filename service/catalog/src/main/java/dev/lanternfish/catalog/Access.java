@@ -71,7 +71,7 @@ public record Access(
   }
 
   public boolean mentions(String role) {
-    return owner.equals(role) || grants.containsKey(role);
+    return owner.equals(role) || grants.containsKey(role) || rowSecurity().names(role);
   }
 
   /** Each statement hashes its relations several times, and one can have thousands of grants. */

@@ -71,7 +71,7 @@ public record Dependency(
     return columns.stream().filter(column -> !dropped.contains(column)).toList();
   }
 
-  boolean uses(int position) {
+  public boolean uses(int position) {
     return nameAt(position).anyMatch(column -> !unused.contains(column));
   }
 

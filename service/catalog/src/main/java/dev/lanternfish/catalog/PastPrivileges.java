@@ -34,14 +34,19 @@ public final class PastPrivileges {
             || past(now, Keyspace.SCHEMAS, table.schema(), SchemaEntry::name)
                 .filter(schema -> reader.may(Privilege.USAGE, schema.access()))
                 .isPresent();
-    if (!usedSchema
-        || past(snapshot, Keyspace.RELATIONS, table.key(), RelationEntry::oid)
-            .filter(old -> reader.may(Privilege.SELECT, old.access()))
-            .isEmpty()) {
+    Access then =
+        past(snapshot, Keyspace.RELATIONS, table.key(), RelationEntry::oid)
+            .map(RelationEntry::access)
+            .orElse(null);
+    if (!usedSchema || then == null || !reader.may(Privilege.SELECT, then)) {
       throw new SqlException(
           SqlState.INSUFFICIENT_PRIVILEGE,
           "permission denied for table %s as of that time: it was granted later"
               .formatted(table.name()));
+    }
+    if (!reader.mayReadAll(then)) {
+      throw SqlException.unsupported(
+          "FOR SYSTEM_TIME AS OF a time at which row-level security applied");
     }
   }
 

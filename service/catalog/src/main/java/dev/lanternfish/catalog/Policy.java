@@ -1,8 +1,11 @@
 package dev.lanternfish.catalog;
 
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,32 @@ public record Policy(
 
   public List<RelationEntry.View> conditions() {
     return Stream.of(using, check).filter(Objects::nonNull).toList();
+  }
+
+  public Policy withRoles(List<String> others) {
+    return new Policy(name, command, restrictive, others, using, check, revision);
+  }
+
+  public Policy withName(String other) {
+    return new Policy(other, command, restrictive, roles, using, check, revision);
+  }
+
+  /** With a change to what its conditions know of a relation. */
+  public Policy following(QualifiedName relation, UnaryOperator<Dependency> change) {
+    return new Policy(
+        name,
+        command,
+        restrictive,
+        roles,
+        using == null ? null : using.following(relation, change),
+        check == null ? null : check.following(relation, change),
+        revision);
+  }
+
+  public boolean hasDependency(Predicate<Dependency> test) {
+    return conditions().stream()
+        .flatMap(condition -> condition.dependencies().stream())
+        .anyMatch(test);
   }
 
   boolean appliesTo(Principal user, Privilege privilege) {

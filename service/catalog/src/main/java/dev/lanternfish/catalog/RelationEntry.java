@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -380,6 +381,15 @@ public record RelationEntry(
     return body instanceof View view
         ? Optional.of(view)
         : materialized().map(Materialized::query).or(() -> routine().map(Routine::query));
+  }
+
+  /** The conditions of all its row policies. */
+  public Stream<View> policyConditions() {
+    return access.rowSecurity().policies().stream().flatMap(policy -> policy.conditions().stream());
+  }
+
+  public RelationEntry withRowSecurity(UnaryOperator<RowSecurity> change) {
+    return withAccess(access.withRowSecurity(change.apply(access.rowSecurity())));
   }
 
   public RelationEntry withQuery(View query) {

@@ -84,7 +84,7 @@ public sealed interface RequiredPrivilege {
           .filter(
               grant ->
                   grant.getValue().contains(Privilege.SELECT)
-                      && !mayReadAll(catalog, grant.getKey()))
+                      && !mayReadAll(catalog, grant.getKey(), user))
           .forEach(
               grant ->
                   user.requireAdministrator(
@@ -108,9 +108,20 @@ public sealed interface RequiredPrivilege {
           .filter(access -> mayShare(catalog, Principal.of(catalog, access.owner())));
     }
 
-    private boolean mayReadAll(CatalogView catalog, String role) {
+    /** The same policy can show two users different rows. */
+    private static RequiredPrivilege forAllRows(RequiredPrivilege read) {
+      return switch (read) {
+        case OnRelation on -> new OnRelation(on.relation(), on.privilege());
+        case InView in -> new InView(in.view(), forAllRows(in.need()));
+        default -> read;
+      };
+    }
+
+    private boolean mayReadAll(CatalogView catalog, String role, Principal writer) {
       Principal reader = Principal.evenIfDropped(catalog, role);
-      return reads.stream().allMatch(read -> read.isMet(catalog, reader));
+      return reads.stream()
+          .map(read -> role.equals(writer.name()) ? read : forAllRows(read))
+          .allMatch(read -> read.isMet(catalog, reader));
     }
   }
 

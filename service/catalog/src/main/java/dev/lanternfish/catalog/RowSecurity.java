@@ -1,5 +1,7 @@
 package dev.lanternfish.catalog;
 
+import static java.util.function.Predicate.not;
+
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -21,5 +23,19 @@ public record RowSecurity(boolean enabled, boolean forced, List<Policy> policies
   public RowSecurity withPolicies(Stream<Policy> changed) {
     return new RowSecurity(
         enabled, forced, changed.sorted(Comparator.comparing(Policy::name)).toList());
+  }
+
+  /** A policy that then names no role is dropped. */
+  public RowSecurity withoutRole(String role) {
+    return withPolicies(
+        policies.stream()
+            .map(
+                policy ->
+                    policy.withRoles(policy.roles().stream().filter(not(role::equals)).toList()))
+            .filter(policy -> !policy.roles().isEmpty()));
+  }
+
+  public boolean names(String role) {
+    return policies.stream().anyMatch(policy -> policy.roles().contains(role));
   }
 }

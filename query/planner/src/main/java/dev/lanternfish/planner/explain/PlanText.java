@@ -49,7 +49,7 @@ public final class PlanText {
     print(plan.root().root(), "", actual, new ArrayList<>(), lines);
     if (!showsRows) {
       lines.add(
-          "No row counts are shown, and this is the plan for tables of a nominal size, since a view hides rows from you.");
+          "No row counts are shown, and this is the plan for tables of a nominal size, since a policy or a view hides rows from you.");
     }
     return lines;
   }

@@ -32,6 +32,11 @@ public final class Binder {
   public record SettledFunction(
       FunctionDefinition definition, Map<QualifiedName, Set<String>> columnsUsed) {}
 
+  /**
+   * @param columnsUsed as in {@link BoundStatement.Rows}
+   */
+  public record SettledCondition(String sql, Map<QualifiedName, Set<String>> columnsUsed) {}
+
   private final BinderCatalog catalog;
   private final StatementContext context;
   private final Supplier<CancellationCheck> cancellation;
@@ -77,6 +82,11 @@ public final class Binder {
   /** Likewise for a function's defaults, and its body unless that is quoted. It must be valid. */
   public SettledFunction settleFunction(SchemaStatement.CreateFunction create) {
     return stoppably(() -> StatementBinder.settleFunction(catalog, context, create));
+  }
+
+  /** Likewise for a condition of a policy on a table, whose name has its schema. */
+  public SettledCondition settlePolicy(QualifiedName table, String sql) {
+    return stoppably(() -> StatementBinder.settlePolicy(catalog, context, table, sql));
   }
 
   /** Fails with 42723 if a built-in function has the name. */

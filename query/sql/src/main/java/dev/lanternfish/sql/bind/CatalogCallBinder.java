@@ -4,6 +4,7 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.type.CastContext;
 import dev.lanternfish.expr.type.Casts;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.CatalogFunction;
 import dev.lanternfish.sql.parse.StatementParser;
 import java.util.ArrayList;
@@ -23,10 +24,10 @@ final class CatalogCallBinder {
   }
 
   Optional<Term> bind(String name, List<Term> arguments) {
-    return scope
-        .environment()
-        .catalog()
-        .function(name, arguments.size())
+    BinderCatalog catalog = scope.environment().catalog();
+    return catalog
+        .shortcut(name, arguments)
+        .or(() -> catalog.function(name, arguments.size()))
         .map(function -> call(name, function, arguments));
   }
 

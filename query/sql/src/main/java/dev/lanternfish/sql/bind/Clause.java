@@ -18,6 +18,7 @@ enum Clause {
   ASSIGNMENT("assignments"),
   RETURNING("RETURNING"),
   DEFAULT("DEFAULT expressions"),
+  POLICY("policy expressions"),
   FUNCTION_BODY("a function's expression");
 
   private final String description;

@@ -46,16 +46,22 @@ final class InsertBinder {
             filled,
             input.over(
                 scope.findings().volatileReads().guardRows(input.rel(), input.query(), target)));
+    var checks = new PolicyChecks(target, append.query().rel(), append.query().outputs());
+    checks.checkNew(
+        Privilege.INSERT,
+        Terms.TRUE,
+        target.isUnderPolicies()
+            && Returning.readsRow(insert, target, scope, UnaryOperator.identity()));
     if (insert.returning().isEmpty()) {
-      return append;
+      return append.over(checks.guardedRows());
     }
-    Query rows = append.query();
+    Query rows = new Query(checks.rel(), checks.newRow());
     return ChangedRows.rewrite(
         insert,
         target,
         Returning.bind(insert, target, rows.rel(), rows.outputs(), scope, UnaryOperator.identity()),
         List.of(Terms.nullOf(SqlType.TEXT), Terms.nullOf(SqlType.BIGINT)),
-        Terms.FALSE,
+        checks.guarding(Terms.FALSE),
         List.of(rows.outputs()));
   }
 

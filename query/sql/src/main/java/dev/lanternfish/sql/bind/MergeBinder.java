@@ -41,6 +41,8 @@ final class MergeBinder {
   private final List<List<Term>> inserted = new ArrayList<>();
   private final List<ColumnDefinition> updated = new ArrayList<>();
   private final List<Term> writtenValues = new ArrayList<>();
+  private final List<Term> inserts = new ArrayList<>();
+  private final List<Term> updates = new ArrayList<>();
   private final List<Term> deletes = new ArrayList<>();
   private final List<UnaryOperator<Rel>> subqueries = new ArrayList<>();
 
@@ -65,6 +67,11 @@ final class MergeBinder {
     Term ifNoSource =
         chooseAction(merge.notMatchedBySource(), outer.inner(rows.source(), Clause.JOIN));
     rows.checkReadable();
+    if (target.isUnderPolicies() && !rows.areRead()) {
+      // A match, and the error that it may raise, would tell of a hidden row.
+      target.check(Privilege.SELECT);
+    }
+    Rel visible = rows.allowed(List.of(Privilege.SELECT));
 
     List<Term> place = List.of(rows.file(), rows.position());
     List<Term> oldRow = rows.values();
@@ -76,7 +83,7 @@ final class MergeBinder {
           new Rel.Join(
               ifNot.equals(NO_ACTION) ? JoinKind.RIGHT : JoinKind.FULL,
               new Rel.Compute(source.rel(), List.of(present)),
-              rows.all(),
+              visible,
               on);
       chosen =
           Terms.choose(
@@ -84,15 +91,15 @@ final class MergeBinder {
                   Terms.isNull(present.variable()), ifNoSource, Terms.isNull(rows.file()), ifNot),
               ifMatched);
     } else if (ifMatched.equals(NO_ACTION)) {
-      pairs = new Rel.Filter(source.rel(), Terms.not(Terms.exists(new Rel.Filter(rows.all(), on))));
+      pairs = new Rel.Filter(source.rel(), Terms.not(Terms.exists(new Rel.Filter(visible, on))));
       chosen = ifNot;
       place = nulls(place);
       oldRow = nulls(oldRow);
     } else if (ifNot.equals(NO_ACTION)) {
-      pairs = new Rel.Join(JoinKind.INNER, source.rel(), rows.all(), on);
+      pairs = new Rel.Join(JoinKind.INNER, source.rel(), visible, on);
       chosen = ifMatched;
     } else {
-      pairs = new Rel.Join(JoinKind.LEFT, source.rel(), rows.all(), on);
+      pairs = new Rel.Join(JoinKind.LEFT, source.rel(), visible, on);
       chosen = Terms.choose(List.of(Terms.isNull(rows.file()), ifNot), ifMatched);
     }
     Rel acting =
@@ -121,10 +128,27 @@ final class MergeBinder {
         outer.inner(
             new Source(Rel.ONE_ROW, List.of(new Field(Returning.ACTION, actionName)), List.of()),
             Clause.FROM);
+    UnaryOperator<Source> withSource = own -> source.with(own, own.rel());
+    var checks = new PolicyChecks(target, acting, newRow);
+    if (target.isUnderPolicies()) {
+      addChecks(checks, oldRow, Returning.readsRow(merge, target, withAction, withSource));
+    }
     Returning returning =
-        Returning.bind(
-            merge, target, acting, newRow, withAction, own -> source.with(own, own.rel()));
-    return ChangedRows.rewrite(merge, target, returning, place, deleted, inserted);
+        Returning.bind(merge, target, checks.rel(), checks.newRow(), withAction, withSource);
+    return ChangedRows.rewrite(merge, target, returning, place, checks.guarding(deleted), inserted);
+  }
+
+  private void addChecks(PolicyChecks checks, List<Term> oldRow, boolean returnsRow) {
+    if (!updates.isEmpty()) {
+      checks.checkOld(Privilege.UPDATE, Terms.or(updates), oldRow);
+      checks.checkNew(Privilege.UPDATE, Terms.or(updates), true);
+    }
+    if (!deletes.isEmpty()) {
+      checks.checkOld(Privilege.DELETE, Terms.or(deletes), oldRow);
+    }
+    if (!inserts.isEmpty()) {
+      checks.checkNew(Privilege.INSERT, Terms.or(inserts), returnsRow);
+    }
   }
 
   private Rel withSubqueries(Rel acting) {
@@ -163,6 +187,7 @@ final class MergeBinder {
             .forEach(
                 (column, value) ->
                     branches.get(target.columns().indexOf(column)).addAll(List.of(applies, value)));
+        updates.add(applies);
         updated.addAll(assigned.values().keySet());
         writtenValues.addAll(assigned.values().values());
         subqueries.add(input -> assigned.over(input, applies));
@@ -179,6 +204,7 @@ final class MergeBinder {
                         values.stream(),
                         (column, value) -> target.value(column, value, inValues))
                     .toList());
+        inserts.add(applies);
         inserted.add(row);
         writtenValues.addAll(row);
         Streams.forEachPair(

@@ -3,7 +3,6 @@ package dev.lanternfish.sql.bind;
 import com.google.common.collect.Streams;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
-import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.syntax.Change;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -31,15 +30,7 @@ record Returning(Rel rel, List<Term> row, List<Field> fields) {
       return new Returning(rel, row, List.of());
     }
     // Computed once, so that what is returned is what is stored.
-    Output stored =
-        new Output(
-                rel,
-                Streams.zip(
-                        target.columns().stream().map(ColumnDefinition::name),
-                        row.stream(),
-                        Field::new)
-                    .toList())
-            .computed();
+    Output stored = target.named(rel, row).computed();
     Scope scope =
         outer.inner(
             visible.apply(Source.of(stored, target.table().name(), change.target().alias())),
@@ -60,5 +51,16 @@ record Returning(Rel rel, List<Term> row, List<Field> fields) {
                 list.values().stream().map(scope.typing()::typed),
                 Field::new)
             .toList());
+  }
+
+  /** Whether RETURNING reads the table's row, which the policies for SELECT must then allow. */
+  static boolean readsRow(
+      Change change, Target target, Scope outer, UnaryOperator<Source> visible) {
+    if (change.returning().isEmpty()) {
+      return false;
+    }
+    List<Term> row = target.columns().stream().map(column -> Terms.nullOf(column.type())).toList();
+    return bind(change, target, Rel.ONE_ROW, row, outer, visible).row().stream()
+        .anyMatch(outer.findings().columnsRead()::contains);
   }
 }

@@ -83,6 +83,13 @@ public final class StatementBinder {
         environment -> QueryBinder.typed(StatementParser.parseQuery(sql), Scope.root(environment)));
   }
 
+  public static Binder.SettledCondition settlePolicy(
+      BinderCatalog catalog, StatementContext context, QualifiedName table, String sql) {
+    Environment environment = plain(catalog, context);
+    String settled = settle(sql, environment, _ -> Policies.define(table, sql, environment));
+    return new Binder.SettledCondition(settled, environment.findings().columnsUsed());
+  }
+
   public static Binder.SettledFunction settleFunction(
       BinderCatalog catalog, StatementContext context, SchemaStatement.CreateFunction create) {
     QualifiedName name = create.name();

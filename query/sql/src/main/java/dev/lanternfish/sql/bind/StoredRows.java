@@ -6,6 +6,7 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
+import dev.lanternfish.sql.RowPolicies;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.syntax.FromItem;
 import java.util.List;
@@ -45,6 +46,20 @@ record StoredRows(
     return source.rel();
   }
 
+  /** Those that all these commands may reach. Only the scan that decides a change is so limited. */
+  Rel allowed(List<Privilege> commands) {
+    List<RowPolicies> policies =
+        commands.stream().flatMap(command -> target.policies(command).stream()).toList();
+    return policies.isEmpty()
+        ? all()
+        : Policies.restrict((Rel.Scan) all(), policies, target.environment());
+  }
+
+  /** Whether the statement has read any of their columns so far. */
+  boolean areRead() {
+    return values.stream().anyMatch(target.environment().findings().columnsRead()::contains);
+  }
+
   /** The rows of some files, with their identity as the outputs. */
   Query inFiles(List<String> files) {
     Variable firstFile = new Variable("first_file", SqlType.TEXT);
@@ -56,7 +71,7 @@ record StoredRows(
 
   /** Changing rows by what they hold would reveal it, so that takes the right to read them. */
   void checkReadable() {
-    if (values.stream().anyMatch(target.environment().findings().columnsRead()::contains)) {
+    if (areRead()) {
       target.check(Privilege.SELECT);
     }
   }

@@ -13,6 +13,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.Relation;
+import dev.lanternfish.sql.RowPolicies;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.syntax.Expression;
@@ -70,10 +71,8 @@ final class TableBinder {
           .volatileReads()
           .note(new VolatileReads.Read(relation.name(), scan.variables()));
     }
-    if (environment.stored()
-        && relation instanceof Relation.Table stored
-        && !environment.catalog().isOpenToUser(stored)) {
-      environment.findings().noteHiddenSource();
+    if (relation instanceof Relation.Table stored) {
+      output = output.over(allowedRows(stored, (Rel.Scan) all.rel(), environment));
     }
     if (!environment.stored()) {
       environment.findings().noteRelation(relation.name(), output.fields());
@@ -83,6 +82,16 @@ final class TableBinder {
         table.name().schema() == null ? relation.name().schema() : table.name().schema();
     return Source.of(
         output, row.fields(), new QualifiedName(schema, table.name().name()), table.alias());
+  }
+
+  private static Rel allowedRows(Relation.Table table, Rel.Scan scan, Environment environment) {
+    BinderCatalog catalog = environment.catalog();
+    RowPolicies policies = catalog.policies(table, Privilege.SELECT).orElse(null);
+    if (environment.stored()
+        && !(policies == null ? catalog.isOpenToUser(table) : policies.openToUser())) {
+      environment.findings().noteHiddenSource();
+    }
+    return policies == null ? scan : Policies.restrict(scan, List.of(policies), environment);
   }
 
   private static Relation asOf(Relation relation, Expression time, Scope scope) {
@@ -141,7 +150,10 @@ final class TableBinder {
   /** A number from 0 to 1 that stays the same until its row is changed. */
   private static Output drawByIdentity(Rel table, Expression written, Scope scope) {
     if (!(table instanceof Rel.Scan scan && scan.source() instanceof ScanSource.Table stored)) {
-      throw SqlException.unsupported("a REPEATABLE sample of anything but a stored table");
+      throw SqlException.unsupported(
+          table instanceof Rel.Barrier
+              ? "a REPEATABLE sample under row-level security"
+              : "a REPEATABLE sample of anything but a stored table");
     }
     Typing typing = scope.typing();
     Term seed =

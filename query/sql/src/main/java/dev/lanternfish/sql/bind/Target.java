@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.bind;
 
+import com.google.common.collect.Streams;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.type.CastContext;
@@ -8,6 +9,7 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.sql.Relation;
+import dev.lanternfish.sql.RowPolicies;
 import dev.lanternfish.sql.parse.StatementParser;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
@@ -18,6 +20,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** The table that a statement writes, and the rules for the values stored in it. */
@@ -33,6 +36,23 @@ record Target(Environment environment, Relation.Table table) {
 
   void check(Privilege privilege) {
     environment.catalog().checkPrivilege(table, privilege);
+  }
+
+  Optional<RowPolicies> policies(Privilege command) {
+    return environment.catalog().policies(table, command);
+  }
+
+  /** That is the same for all commands. */
+  boolean isUnderPolicies() {
+    return policies(Privilege.INSERT).isPresent();
+  }
+
+  /** A row's values under the names of the table's columns. */
+  Output named(Rel rel, List<Term> row) {
+    return new Output(
+        rel,
+        Streams.zip(columns().stream().map(ColumnDefinition::name), row.stream(), Field::new)
+            .toList());
   }
 
   List<ColumnDefinition> columns() {

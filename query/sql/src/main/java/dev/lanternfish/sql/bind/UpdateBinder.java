@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.bind;
 
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Streams;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.logical.Query;
@@ -11,6 +12,7 @@ import dev.lanternfish.sql.syntax.Change;
 import dev.lanternfish.sql.syntax.Expression;
 import dev.lanternfish.sql.syntax.FromItem;
 import java.util.List;
+import java.util.function.Supplier;
 
 /** UPDATE and DELETE. */
 final class UpdateBinder {
@@ -20,10 +22,16 @@ final class UpdateBinder {
   private final Source others;
   private final Scope scope;
   private final Term where;
+  private final Privilege command;
+
+  /** Whether the policies for SELECT apply too. Known once WHERE and SET are bound. */
+  private final Supplier<Boolean> readsUnderPolicies =
+      Suppliers.memoize(this::findReadsUnderPolicies);
 
   private UpdateBinder(
       Change change, List<FromItem> from, Expression condition, Scope root, Privilege privilege) {
     this.change = change;
+    this.command = privilege;
     this.outer = CommonTable.define(change.with(), root);
     Target target = Target.of(change, outer.environment());
     target.check(privilege);
@@ -50,7 +58,9 @@ final class UpdateBinder {
         root.findings()
             .volatileReads()
             .guardUpdates(matched, written, target, assigned.values().keySet());
-    return binder.rewrite(assigned.over(changed, Terms.TRUE), Terms.FALSE, newRow);
+    var checks = new PolicyChecks(target, assigned.over(changed, Terms.TRUE), newRow);
+    checks.checkNew(Privilege.UPDATE, Terms.TRUE, binder.readsUnderPolicies.get());
+    return binder.rewrite(checks.rel(), checks.guarding(Terms.FALSE), checks.newRow());
   }
 
   static BoundStatement delete(Change.Delete delete, Scope root) {
@@ -63,7 +73,7 @@ final class UpdateBinder {
         binder.others == Source.NONE
             ? binder.where
             : Terms.exists(new Rel.Filter(binder.others.rel(), binder.where));
-    return binder.deleteAll(new Rel.Filter(binder.rows.all(), chosen));
+    return binder.deleteAll(new Rel.Filter(binder.allowedRows(), chosen));
   }
 
   private BoundStatement deleteAll(Rel chosen) {
@@ -75,9 +85,23 @@ final class UpdateBinder {
   private BoundStatement rewrite(Rel changed, Term deleted, List<Term> row) {
     rows.checkReadable();
     Returning returning =
-        Returning.bind(
-            change, rows.target(), changed, row, outer, own -> own.with(others, own.rel()));
+        Returning.bind(change, rows.target(), changed, row, outer, this::withOthers);
     return ChangedRows.rewrite(change, rows.target(), returning, place(), deleted, List.of());
+  }
+
+  private Source withOthers(Source own) {
+    return own.with(others, own.rel());
+  }
+
+  private boolean findReadsUnderPolicies() {
+    Target target = rows.target();
+    return target.isUnderPolicies()
+        && (rows.areRead() || Returning.readsRow(change, target, outer, this::withOthers));
+  }
+
+  private Rel allowedRows() {
+    return rows.allowed(
+        readsUnderPolicies.get() ? List.of(command, Privilege.SELECT) : List.of(command));
   }
 
   private List<Term> place() {
@@ -89,10 +113,11 @@ final class UpdateBinder {
    */
   private Rel withOneMatch() {
     if (others == Source.NONE) {
-      return new Rel.Filter(rows.all(), where);
+      return new Rel.Filter(allowedRows(), where);
     }
     Rel pairs =
-        new Rel.Filter(new Rel.Join(JoinKind.INNER, rows.all(), others.rel(), Terms.TRUE), where);
+        new Rel.Filter(
+            new Rel.Join(JoinKind.INNER, allowedRows(), others.rel(), Terms.TRUE), where);
     return Windows.firstOfEach(pairs, new Windows.Arrangement(place(), List.of()));
   }
 }

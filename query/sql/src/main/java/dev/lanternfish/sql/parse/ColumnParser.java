@@ -118,6 +118,16 @@ final class ColumnParser {
     if (tokens.accept("reset", "(", "locations", ")")) {
       return new Alteration.ResetLocations();
     }
+    for (String verb : List.of("enable", "disable")) {
+      if (tokens.accept(verb, "row", "level", "security")) {
+        return new Alteration.EnableRowSecurity(verb.equals("enable"));
+      }
+    }
+    if (tokens.at("force") || tokens.at("no", "force")) {
+      boolean forced = !tokens.accept("no");
+      tokens.expect("force", "row", "level", "security");
+      return new Alteration.ForceRowSecurity(forced);
+    }
     if (action("rename")) {
       String name = tokens.name();
       tokens.expect("to");

@@ -38,7 +38,7 @@ public final class StatementParser {
       Keywords.words(
           """
           aggregate cast collation database default domain extension foreign index
-          operator owned policy procedure publication recursive routine rule sequence server
+          operator owned procedure publication recursive routine rule sequence server
           statistics subscription system tablespace trigger type unique
           """);
 
@@ -167,6 +167,7 @@ public final class StatementParser {
             () ->
                 new MaterializedViewParser(tokens, queries.expressions(), this::query).statement())
         .or(() -> new FunctionParser(tokens, queries.expressions(), this::query).statement())
+        .or(() -> new PolicyParser(tokens, queries.expressions()).statement())
         .or(this::job)
         .or(this::explain)
         .or(schemas::statement)

@@ -33,4 +33,10 @@ public sealed interface Alteration {
   record ResetLocations() implements Alteration {}
 
   record SetOwner(String owner) implements Alteration {}
+
+  /** ENABLE or DISABLE ROW LEVEL SECURITY. */
+  record EnableRowSecurity(boolean enabled) implements Alteration {}
+
+  /** FORCE or NO FORCE ROW LEVEL SECURITY. */
+  record ForceRowSecurity(boolean forced) implements Alteration {}
 }

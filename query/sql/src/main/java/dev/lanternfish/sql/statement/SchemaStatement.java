@@ -63,6 +63,35 @@ public sealed interface SchemaStatement extends Statement {
 
   record DropIndexes(List<QualifiedName> names, boolean ifExists) implements SchemaStatement {}
 
+  /**
+   * What CREATE POLICY and ALTER POLICY both say. A part that is left out is null, or has no roles.
+   *
+   * @param roles may hold {@code public}
+   */
+  record PolicyParts(List<String> roles, @Nullable String using, @Nullable String check) {}
+
+  /** A statement about one of a table's row policies. */
+  sealed interface OnPolicy extends SchemaStatement {
+    String name();
+
+    QualifiedName table();
+  }
+
+  /** A null command is ALL. */
+  record CreatePolicy(
+      String name,
+      QualifiedName table,
+      boolean restrictive,
+      AccessStatement.@Nullable Privilege command,
+      PolicyParts parts)
+      implements OnPolicy {}
+
+  record AlterPolicy(String name, QualifiedName table, PolicyParts parts) implements OnPolicy {}
+
+  record RenamePolicy(String name, QualifiedName table, String newName) implements OnPolicy {}
+
+  record DropPolicy(String name, QualifiedName table, boolean ifExists) implements OnPolicy {}
+
   record Truncate(List<QualifiedName> names) implements SchemaStatement {}
 
   /**

@@ -1,9 +1,12 @@
 package dev.lanternfish.engine.access;
 
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.ResourceGroup;
 import dev.lanternfish.catalog.RoleEntry;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
@@ -52,12 +55,21 @@ public final class Authorizer {
       case UtilityStatement.Explain explain -> needs(explain.statement());
       case UtilityStatement.CopyFrom copy ->
           Stream.concat(
-              on(copy.table(), Privilege.INSERT),
+              scope.names().find(copy.table()).stream().map(this::copyInto),
               copy.path() == null ? Stream.of() : administrator("read server-side files"));
       case UtilityStatement.ForgetFiles _ -> administrator("forget loaded files");
       case UtilityStatement.CopyTo copy ->
           copy.path() == null ? Stream.of() : administrator("write server-side files");
     };
+  }
+
+  private RequiredPrivilege copyInto(RelationEntry table) {
+    if (!scope.caller().principal().allowedRows(Privilege.INSERT, table.access()).all()) {
+      throw new SqlException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "COPY FROM is not supported under row-level security: use INSERT");
+    }
+    return new RequiredPrivilege.OnRelation(table, Privilege.INSERT);
   }
 
   private Stream<RequiredPrivilege> schemaNeeds(SchemaStatement statement) {
@@ -96,6 +108,7 @@ public final class Authorizer {
               .flatMap(name -> scope.names().index(name).stream())
               .map(index -> index.table(scope.transaction().tableCatalog()))
               .flatMap(table -> ownerOf(new QualifiedName(table.schema(), table.name())));
+      case SchemaStatement.OnPolicy policy -> ownerOf(policy.table());
       case SchemaStatement.Compact compact -> ownerOf(compact.name());
       case SchemaStatement.CreateSchema create ->
           create.name().equals(scope.role()) || skipsCreating(create)

@@ -69,6 +69,8 @@ final class Ownership {
     scope.change(
         catalog -> {
           changeAll(catalog, access -> access.revoke(role, access.of(role)));
+          changeAll(
+              catalog, access -> access.withRowSecurity(access.rowSecurity().withoutRole(role)));
           DefaultPrivileges.forgetRole(catalog, role);
         });
   }

@@ -141,7 +141,8 @@ final class CatalogCommands {
             entry ->
                 Stream.concat(
                     Stream.of(entry),
-                    entry.query().stream().flatMap(query -> query.reads(catalog).stream())))
+                    Stream.concat(entry.query().stream(), entry.policyConditions())
+                        .flatMap(query -> query.reads(catalog).stream())))
         .filter(entry -> outside.holds(entry.schema()))
         .distinct()
         .toList();

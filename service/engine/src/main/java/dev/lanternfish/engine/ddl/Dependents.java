@@ -76,5 +76,6 @@ public final class Dependents {
         catalog.put(Keyspace.RELATIONS, other.key(), other.withQuery(view.following(name, change)));
       }
     }
+    DependentPolicies.update(catalog, relation, change);
   }
 }

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.DefaultPrivileges;
@@ -252,13 +253,25 @@ public final class RelationCommands {
   public void drop(List<RelationEntry> relations, boolean cascade) {
     scope.noteChanged(relations);
     relations.forEach(this::announceLostAnswers);
-    announceCascade(drop(scope.transaction(), relations, cascade));
+    dropAndAnnounce(relations, cascade);
   }
 
   /** Drops views, and those that read them, since something that they use is dropped. */
   void cascadeTo(List<RelationEntry> views) {
     announceCascade(views);
-    announceCascade(drop(scope.transaction(), views, true));
+    dropAndAnnounce(views, true);
+  }
+
+  private void dropAndAnnounce(List<RelationEntry> relations, boolean cascade) {
+    Cascade others = drop(scope.transaction(), relations, cascade);
+    announceCascade(others.views());
+    announceDropped(others.policies());
+  }
+
+  void announceDropped(List<DependentPolicies.Found> policies) {
+    scope.noteChanged(Lists.transform(policies, DependentPolicies.Found::table));
+    policies.forEach(
+        each -> scope.caller().notice(Notice.of("drop cascades to " + each.describe())));
   }
 
   private void announceCascade(List<RelationEntry> views) {
@@ -291,9 +304,11 @@ public final class RelationCommands {
     drop(work, work.catalog().list(Keyspace.RELATIONS, schema), true);
   }
 
-  /** Returns the views that a cascade dropped as well. */
-  private static List<RelationEntry> drop(
-      SqlTransaction work, List<RelationEntry> relations, boolean cascade) {
+  /** What a drop has taken with it. */
+  private record Cascade(List<RelationEntry> views, List<DependentPolicies.Found> policies) {}
+
+  @CanIgnoreReturnValue
+  private static Cascade drop(SqlTransaction work, List<RelationEntry> relations, boolean cascade) {
     Set<RelationEntry> all = new LinkedHashSet<>(relations);
     if (cascade) {
       all.addAll(
@@ -321,13 +336,25 @@ public final class RelationCommands {
                       SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
                       "drop " + relation.kind() + " " + relation.name()));
         });
+    List<DependentPolicies.Found> policies =
+        cascade ? DependentPolicies.of(all).drop(work) : List.of();
+    work.change(
+        catalog ->
+            all.forEach(
+                relation ->
+                    DependentPolicies.of(List.of(relation))
+                        .requireNone(
+                            catalog,
+                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+                            "drop " + relation.kind() + " " + relation.name())));
     for (RelationEntry relation : all) {
       if (relation.body() instanceof RelationEntry.Stored) {
         work.changeTables().drop(relation.tableName());
         keptTables(relation).forEach(work.changeTables()::drop);
       }
     }
-    return all.stream().filter(relation -> !relations.contains(relation)).toList();
+    return new Cascade(
+        all.stream().filter(relation -> !relations.contains(relation)).toList(), policies);
   }
 
   private static List<TableName> keptTables(RelationEntry relation) {

@@ -47,6 +47,7 @@ public final class SchemaCommands {
       case SchemaStatement.Truncate truncate ->
           done("TRUNCATE TABLE", () -> relations.truncate(truncate));
       case SchemaStatement.Comment comment -> done("COMMENT", () -> relations.comment(comment));
+      case SchemaStatement.OnPolicy policy -> PolicyCommands.run(scope, policy);
       case SchemaStatement.Compact compact -> done("VACUUM", () -> vacuum(compact));
       case SchemaStatement.CreateIndex create ->
           done("CREATE INDEX", () -> new IndexCommands(scope).create(create));

@@ -92,6 +92,10 @@ public final class TableAlterations {
     switch (alteration) {
       case Alteration.Rename rename -> rename(storedName(rename.newName()));
       case Alteration.SetOwner set -> setOwner(set.owner());
+      case Alteration.EnableRowSecurity set ->
+          new PolicyCommands(scope, relation).enable(set.enabled());
+      case Alteration.ForceRowSecurity set ->
+          new PolicyCommands(scope, relation).force(set.forced());
       case Alteration.AddColumn add -> addColumn(add);
       case Alteration.DropColumn drop -> dropColumn(drop);
       case Alteration.RenameColumn rename -> {
@@ -218,6 +222,9 @@ public final class TableAlterations {
                   scope.transaction(),
                   "the views that use column " + name,
                   catalog -> Dependents.ofColumn(catalog, relation, position)));
+      new RelationCommands(scope)
+          .announceDropped(
+              DependentPolicies.ofColumn(relation, position).drop(scope.transaction()));
     }
     requireUnused(position, SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "drop column " + name);
     scope.change(catalog -> Dependents.update(catalog, relation, on -> on.withDropped(position)));
@@ -368,6 +375,10 @@ public final class TableAlterations {
                 Dependents.ofColumn(catalog, relation, position),
                 state,
                 action + " of table " + relation.name()));
+    scope.change(
+        catalog ->
+            DependentPolicies.ofColumn(relation, position)
+                .requireNone(catalog, state, action + " of table " + relation.name()));
   }
 
   private int position(String name) {

@@ -99,6 +99,11 @@ public final class ViewCommands {
           if (!catalog.dependents(old).isEmpty() && view.columns().size() > kept.size()) {
             throw SqlException.unsupported("adding columns to a view that other views read");
           }
+          if (view.columns().size() > kept.size()) {
+            DependentPolicies.of(List.of(old))
+                .requireNone(
+                    catalog, SqlState.FEATURE_NOT_SUPPORTED, "add columns to view " + old.name());
+          }
         });
   }
 

@@ -16,6 +16,7 @@ import dev.lanternfish.tables.schema.TableColumn;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Gives a materialized view another query. It stays the same relation and the same table, so its
@@ -80,7 +81,9 @@ public record ViewReplacement(StatementScope scope, RelationEntry old) {
     }
     for (RelationEntry reader : catalog.list(Keyspace.RELATIONS)) {
       for (Dependency use :
-          reader.query().map(RelationEntry.View::dependencies).orElse(List.of())) {
+          Stream.concat(reader.query().stream(), reader.policyConditions())
+              .flatMap(text -> text.dependencies().stream())
+              .toList()) {
         if (!use.target().equals(old.qualifiedName())) {
           continue;
         }

@@ -80,10 +80,9 @@ final class JobBookmark {
         catalog
             .overloads(FunctionName.isSignature(name.name()) ? FunctionName.plain(name) : name)
             .forEach(overload -> pending.add(overload.qualifiedName()));
-        catalog
-            .relation(name)
-            .flatMap(RelationEntry::query)
-            .ifPresent(query -> query.dependencies().forEach(used -> pending.add(used.target())));
+        catalog.relation(name).stream()
+            .flatMap(entry -> Stream.concat(entry.query().stream(), entry.policyConditions()))
+            .forEach(query -> query.dependencies().forEach(used -> pending.add(used.target())));
       }
     }
     return found;

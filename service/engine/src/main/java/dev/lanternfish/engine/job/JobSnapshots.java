@@ -146,11 +146,15 @@ final class JobSnapshots {
     String target = key(requireNonNull(job.moves()).table());
     Deque<RelationEntry> used = new ArrayDeque<>(requireNonNull(job.meanings()).entriesIn(first));
     Set<RelationEntry> sources = new HashSet<>();
+    Set<RelationEntry> policed = new HashSet<>();
     while (used.poll() instanceof RelationEntry relation) {
       if (!relation.key().equals(target)
           && sources.add(relation)
           && relation.materialized().isEmpty()) {
         relation.query().ifPresent(query -> used.addAll(query.reads(first)));
+      }
+      if (policed.add(relation)) {
+        relation.policyConditions().forEach(condition -> used.addAll(condition.reads(first)));
       }
     }
     return sources;

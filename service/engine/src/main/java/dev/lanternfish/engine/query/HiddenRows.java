@@ -5,12 +5,16 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.scheduler.protocol.AssignmentFailure;
+import dev.lanternfish.sql.RowPolicies;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** The errors of a statement that reads a view whose tables its user may not read. */
+/**
+ * The errors of a statement that reads rows through a policy, or a view whose tables its user may
+ * not read.
+ */
 final class HiddenRows {
   /**
    * The errors that no row behind a barrier can word. They come from model calls and from writing,
@@ -53,14 +57,21 @@ final class HiddenRows {
     } catch (RuntimeException thrown) {
       statement.checkNotCancelled();
       SqlException error = SqlException.from(thrown);
-      if (TELL_OF_NO_ROW.contains(error.state()) || AssignmentFailure.passes(error)) {
+      if (TELL_OF_NO_ROW.contains(error.state())
+          || AssignmentFailure.passes(error)
+          || isViolationOfPolicy(error)) {
         throw thrown;
       }
       throw new SqlException(
           error.state(),
           Quantities.print(error.state()).replace('_', ' ')
-              + " (the details are withheld, since a view hides rows from you; its owner can see them)",
+              + " (the details are withheld, since a policy or a view hides rows from you; its owner can see them)",
           thrown);
     }
+  }
+
+  private static boolean isViolationOfPolicy(SqlException error) {
+    return error.state() == SqlState.INSUFFICIENT_PRIVILEGE
+        && String.valueOf(error.getMessage()).contains(RowPolicies.VIOLATION);
   }
 }

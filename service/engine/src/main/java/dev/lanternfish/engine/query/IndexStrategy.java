@@ -60,6 +60,7 @@ record IndexStrategy(StatementScope scope, Subplans subplans, Consumer<String> r
     // A materialized view holds what its query gives, whoever refreshes it.
     if (Double.parseDouble(recall) == 1
         || scope.refresh() != null
+        || scope.isUnderPolicies()
         || SecretViews.measureDistances(plan.after(Phase.NORMALIZE).rel())) {
       return plan;
     }

@@ -186,7 +186,7 @@ public final class Refresh implements Submitter, CarryOver {
     byRows =
         Suppliers.memoize(
             () ->
-                mustKeepItsFiles()
+                mustKeepItsFiles() || scope.isUnderPolicies()
                     ? Optional.empty()
                     : RowRefresh.of(scope, table, query, hiddenColumns(), kept::holds));
     lineageWithoutKeys =
@@ -413,7 +413,9 @@ public final class Refresh implements Submitter, CarryOver {
     PlannedQuery priced = plan;
     String how;
     boolean continues = rows != null && lastState().filter(rows::continues).isPresent();
-    if (rows != null && continues) {
+    if (scope.isUnderPolicies()) {
+      how = "in full, since row policies choose its rows";
+    } else if (rows != null && continues) {
       how = "incremental: it computes only new and changed " + rows.unit();
       priced = rows.preview(lastState().orElseThrow(), countMissing);
     } else if (rows == null && lineage.isEmpty()) {
@@ -520,7 +522,7 @@ public final class Refresh implements Submitter, CarryOver {
         before.equals(lineage)
             || (hasAnswersOnlyInPieces() && lineageWithoutKeys.get().equals(Optional.of(before)));
     return last.get().pieces().stream()
-        .filter(piece -> continues && piece.failedRows().isEmpty())
+        .filter(piece -> continues && !scope.isUnderPolicies() && piece.failedRows().isEmpty())
         .filter(piece -> !piece.metTimeWord())
         .filter(
             piece ->

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import dev.lanternfish.catalog.AllowedRows;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.ColumnRelease;
 import dev.lanternfish.catalog.Dependency;
@@ -24,6 +25,7 @@ import dev.lanternfish.planner.rewrite.ViewCalls;
 import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.CatalogFunction;
 import dev.lanternfish.sql.Relation;
+import dev.lanternfish.sql.RowPolicies;
 import dev.lanternfish.sql.UserFunction;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.ColumnDefinition;
@@ -64,6 +66,14 @@ public final class StatementCatalog implements BinderCatalog {
   /** The plain views on the way here. */
   private final List<RelationEntry> views;
 
+  /**
+   * The stored text being bound, if any: that of {@link #inside}, or a policy's condition in it.
+   */
+  private RelationEntry.@Nullable View text;
+
+  /** The policies' conditions on the way here. */
+  private List<RelationEntry.View> conditions = List.of();
+
   /** Whether this is the body of a function such as {@code has_table_privilege}. */
   private boolean testsPrivilege;
 
@@ -91,25 +101,58 @@ public final class StatementCatalog implements BinderCatalog {
     this.scope = scope;
     this.effects = effects;
     this.inside = inside;
+    this.text = inside == null ? null : inside.query().orElse(null);
     this.foreign = foreign;
     this.inOthersView = inOthersView;
   }
 
   public StatementCatalog enter(RelationEntry entry) {
-    String owner = entry.access().owner();
+    boolean othersView =
+        entry.routine().isEmpty() && !entry.access().owner().equals(scope.viewer().user());
+    var inner =
+        new StatementCatalog(
+            scope,
+            entry,
+            foreignIn(entry),
+            inOthersView || othersView,
+            entry.body() instanceof RelationEntry.View
+                ? Stream.concat(views.stream(), Stream.of(entry)).toList()
+                : views,
+            effects);
+    inner.conditions = conditions;
+    return inner;
+  }
+
+  private @Nullable RelationEntry foreignIn(RelationEntry entry) {
     Principal user = scope.viewer().principal();
     boolean trusted =
-        isAdministrator(owner) || (!user.administrator() && user.owns(entry.access()));
-    boolean othersView = entry.routine().isEmpty() && !owner.equals(user.name());
-    return new StatementCatalog(
-        scope,
-        entry,
-        foreign != null || trusted ? foreign : entry,
-        inOthersView || othersView,
-        entry.body() instanceof RelationEntry.View
-            ? Stream.concat(views.stream(), Stream.of(entry)).toList()
-            : views,
-        effects);
+        isAdministrator(entry.access().owner())
+            || (!user.administrator() && user.owns(entry.access()));
+    return foreign != null || trusted ? foreign : entry;
+  }
+
+  /** A condition has its own names, and the privileges of the place that reads its table. */
+  private BinderCatalog enterPolicy(RelationEntry table, RelationEntry.View condition) {
+    if (conditions.contains(condition)) {
+      throw new SqlException(
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "infinite recursion detected in policy for relation \"" + table.name() + "\"");
+    }
+    var inner = new StatementCatalog(scope, inside, foreignIn(table), true, views, effects);
+    inner.text = condition;
+    inner.conditions = Stream.concat(conditions.stream(), Stream.of(condition)).toList();
+    return inner;
+  }
+
+  /** Binds a new condition for a table's policy. */
+  public static RelationEntry.View definePolicy(
+      StatementScope scope, RelationEntry table, String sql) {
+    var catalog = new StatementCatalog(scope);
+    var condition = new RelationEntry.View(sql, List.of(), List.of(), List.of());
+    catalog.conditions = List.of(condition);
+    var settled = new Queries(scope).binder(catalog).settlePolicy(table.qualifiedName(), sql);
+    return new RelationEntry.View(
+        settled.sql(), List.of(), List.of(), catalog.dependencies(settled.columnsUsed()));
   }
 
   private boolean isAdministrator(String role) {
@@ -128,7 +171,7 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public Optional<Relation> relation(QualifiedName name) {
-    if (inside != null && inside.query().orElse(null) instanceof RelationEntry.View view) {
+    if (text instanceof RelationEntry.View view) {
       return view.dependencies().stream()
           .filter(dependency -> dependency.written().equals(name))
           .findFirst()
@@ -152,6 +195,9 @@ public final class StatementCatalog implements BinderCatalog {
     readsThePast = true;
     effects.noteUnrepeatable();
     RelationEntry entry = entry(table.name());
+    if (!allowedRows(entry, Privilege.SELECT).all()) {
+      throw SqlException.unsupported("FOR SYSTEM_TIME AS OF under row-level security");
+    }
     Table past =
         scope
             .transaction()
@@ -284,7 +330,7 @@ public final class StatementCatalog implements BinderCatalog {
       if (!entry.supports(privilege, scope.catalog())) {
         throw RelationEntry.readOnly(relation.name());
       }
-      require(new RequiredPrivilege.OnRelation(handedOn(entry), privilege));
+      requireThroughPolicies(entry, privilege);
       if (privilege != Privilege.SELECT) {
         entry.refuseIfMaterialized();
       }
@@ -313,7 +359,60 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public void checkReturning(Relation.Table table) {
-    require(new RequiredPrivilege.OnRelation(handedOn(entry(table.name())), Privilege.SELECT));
+    requireThroughPolicies(entry(table.name()), Privilege.SELECT);
+  }
+
+  private void requireThroughPolicies(RelationEntry entry, Privilege privilege) {
+    require(
+        new RequiredPrivilege.OnRelation(
+            handedOn(entry), privilege, allowedRows(entry, privilege)));
+  }
+
+  /** The policies are those of whoever {@link #require} asks for the privilege. */
+  private AllowedRows allowedRows(RelationEntry table, Privilege command) {
+    if (!table.access().rowSecurity().enabled()) {
+      return AllowedRows.ALL;
+    }
+    Viewer viewer = scope.viewer();
+    String role =
+        inside == null || inside.routine().isPresent() ? viewer.user() : inside.access().owner();
+    return viewer.principalOf(role).allowedRows(command, table.access());
+  }
+
+  @Override
+  public Optional<RowPolicies> policies(Relation.Table table, Privilege command) {
+    if (scope.system().table(table.name()).isPresent()) {
+      return Optional.empty();
+    }
+    RelationEntry entry = entry(table.name());
+    AllowedRows rows = allowedRows(entry, command);
+    if (rows.all()) {
+      return Optional.empty();
+    }
+    if (command != Privilege.INSERT) {
+      scope.tracked().hideRows();
+    }
+    return Optional.of(
+        AppliedPolicies.of(scope, entry, rows, condition -> enterPolicy(entry, condition)));
+  }
+
+  /**
+   * A view that the statement has bound already brings its calls without asking for their models.
+   */
+  @Override
+  public void checkPolicy(Query condition) {
+    if (!ViewCalls.seeOnlyWhatIsShown(condition, _ -> false)) {
+      throw AppliedPolicies.refusalOfModel();
+    }
+  }
+
+  @Override
+  public Optional<CatalogFunction> shortcut(String name, List<Term> arguments) {
+    boolean inPolicy =
+        !conditions.isEmpty()
+            && (conditions.getLast().equals(text)
+                || (inside != null && inside.routine().isPresent()));
+    return inPolicy ? AppliedPolicies.membershipTest(scope, name, arguments) : Optional.empty();
   }
 
   @Override
@@ -356,7 +455,7 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public List<UserFunction> userFunctions(QualifiedName name) {
-    if (inside != null && inside.query().orElse(null) instanceof RelationEntry.View view) {
+    if (text instanceof RelationEntry.View view) {
       return view.dependencies().stream()
           .filter(on -> FunctionName.plain(on.written()).equals(name))
           .flatMap(
@@ -376,7 +475,7 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public CallMeaning recordedMeaning(QualifiedName function) {
-    if (inside == null) {
+    if (text == null) {
       CallMeaning meaning = scope.caller().meanings().ofCall(function);
       return meaning == CallMeaning.UNDECIDED && !scope.names().mayHaveNamesake(function)
           ? CallMeaning.BUILT_IN
@@ -408,7 +507,7 @@ public final class StatementCatalog implements BinderCatalog {
   @Override
   public boolean mayOutrank(UserFunction later, UserFunction earlier) {
     String owner = entry(later.signature()).access().owner();
-    return inside != null
+    return text != null
         || Objects.equals(later.signature().schema(), earlier.signature().schema())
         || owner.equals(entry(earlier.signature()).access().owner())
         || owner.equals(scope.viewer().user())
@@ -424,13 +523,14 @@ public final class StatementCatalog implements BinderCatalog {
       return this;
     }
     var test = new StatementCatalog(scope, inside, null, inOthersView, views, effects);
+    test.text = text;
     test.testsPrivilege = true;
     return test;
   }
 
   @Override
   public BinderCatalog insideFunction(UserFunction function) {
-    if (inside == null) {
+    if (text == null) {
       scope.names().call(function.written(), function.signature());
       used.add(Dependency.on(function.written(), function.signature(), List.of()));
     }
@@ -490,6 +590,9 @@ public final class StatementCatalog implements BinderCatalog {
    */
   @Override
   public Model model(@Nullable String name, Model.Kind kind) {
+    if (!conditions.isEmpty()) {
+      throw AppliedPolicies.refusalOfModel();
+    }
     CatalogView definitions = scope.caller().definitions();
     ModelEntry entry =
         name == null ? defaultModel(definitions, kind) : definitions.require(Keyspace.MODELS, name);

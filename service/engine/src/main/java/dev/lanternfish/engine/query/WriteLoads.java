@@ -62,6 +62,10 @@ public final class WriteLoads {
           "a load's files are not in its plan");
       return new WriteLoads(statement, null, complete(scope, sources.loads()));
     }
+    if (scope.isUnderPolicies()) {
+      // A row that was dropped or kept for a hidden one would be recorded as loaded for ever.
+      throw SqlException.unsupported("only_new in a statement that reads under row-level security");
+    }
     if (scope.caller().hasFixedClock() && plan.needsFreshClock()) {
       throw new SqlException(
           SqlState.ACTIVE_SQL_TRANSACTION,

@@ -33,6 +33,10 @@ final class Oids {
     return name.equals(Bootstrap.ADMINISTRATOR) ? 10 : schema("role " + name);
   }
 
+  static int policy(int table, String name) {
+    return schema("policy " + table + " " + name);
+  }
+
   /** Below the numbers of the relations that users make. */
   static int builtIn(QualifiedName table) {
     return switch (table.name()) {

@@ -23,6 +23,7 @@ import dev.lanternfish.tables.Table;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +63,13 @@ final class PgRelations {
         descriptions(),
         tables(),
         views(),
-        materializedViews());
+        materializedViews(),
+        PgPolicies.policy(),
+        PgPolicies.policies());
+  }
+
+  static String letterOf(Privilege privilege) {
+    return Objects.requireNonNull(ACL_LETTERS.get(privilege));
   }
 
   /** Those that the user may use or create in. The catalogs show nothing of the others. */
@@ -125,8 +132,9 @@ final class PgRelations {
         .constant(
             SqlType.BOOLEAN,
             false,
-            "relhasindex relisshared relhastriggers relhassubclass relrowsecurity"
-                + " relforcerowsecurity relispartition")
+            "relhasindex relisshared relhastriggers relhassubclass relispartition")
+        .bool("relrowsecurity", relation -> relation.access().rowSecurity().enabled())
+        .bool("relforcerowsecurity", relation -> relation.access().rowSecurity().forced())
         .bool("relispopulated", RelationInfo::isPopulated)
         .constant(SqlType.TEXT, "d", "relreplident")
         .constant(SqlType.TEXT, null, "relpartbound")
@@ -226,7 +234,8 @@ final class PgRelations {
         .name("tablename", RelationInfo::simpleName)
         .name("tableowner", relation -> relation.access().owner())
         .constant(SqlType.NAME, null, "tablespace")
-        .constant(SqlType.BOOLEAN, false, "hasindexes hasrules hastriggers rowsecurity");
+        .constant(SqlType.BOOLEAN, false, "hasindexes hasrules hastriggers")
+        .bool("rowsecurity", relation -> relation.access().rowSecurity().enabled());
   }
 
   private static BuiltInTable<RelationInfo> views() {

@@ -82,6 +82,7 @@ final class PrivilegeCases {
       CREATE VIEW s.calling AS SELECT s.f(1);
       GRANT SELECT ON s.calling TO reads_view;
       ALTER VIEW s.calling OWNER TO owns;
+      CREATE POLICY everyone ON s.t USING (true);
       CREATE ROLE other;
       CREATE CATALOG lake WITH (type = 'iceberg_rest', uri = 'URL');
       CREATE LOCATION uploads WITH (url = 's3://bucket/uploads');
@@ -126,6 +127,11 @@ final class PrivilegeCases {
           inSchema("REFRESH MATERIALIZED VIEW s.m", OWNS),
           inSchema("DROP MATERIALIZED VIEW s.m", OWNS),
           inSchema("DROP VIEW s.v", OWNS),
+          inSchema("CREATE POLICY few ON s.t USING (id = 1)", OWNS),
+          inSchema("ALTER POLICY everyone ON s.t TO other", OWNS),
+          inSchema("ALTER POLICY everyone ON s.t RENAME TO anyone", OWNS),
+          inSchema("DROP POLICY everyone ON s.t", OWNS),
+          inSchema("ALTER TABLE s.t ENABLE ROW LEVEL SECURITY", OWNS),
           inSchema("SELECT s.f(1)", EXECUTES, SELECTS, USES_MODEL),
           inSchema("TABLE s.calling", READS_VIEW, EXECUTES, SELECTS, USES_MODEL),
           inSchema("CREATE FUNCTION s.h() RETURNS int RETURN s.g()", CREATES_IN_SCHEMA, EXECUTES),
