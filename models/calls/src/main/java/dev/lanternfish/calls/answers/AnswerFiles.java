@@ -126,9 +126,9 @@ public final class AnswerFiles {
   private static boolean isSoundRun(ObjectStore store, ObjectStore.Listed file) {
     RunDirectory directory = RunDirectory.read(store, file);
     byte[] end = directory.encode();
-    return Arrays.equals(end, Records.fetch(store, file, file.size() - end.length, end.length))
+    return Arrays.equals(end, Fetch.WHOLE.from(store, file, file.size() - end.length, end.length))
         && directory.blocks.stream()
-            .map(block -> Records.fetch(store, file, block.offset(), block.bytes()))
+            .map(block -> Fetch.WHOLE.from(store, file, block.offset(), block.bytes()))
             .allMatch(record -> Records.is(Records.Kind.FINGERPRINTS, record))
         && Iterators.size(new SortedAnswers(store, file, VERIFIED_AT_ONCE).of(Segment.allShards()))
             == directory.pages.stream().mapToInt(RunDirectory.Page::count).sum();

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
@@ -27,17 +26,6 @@ final class Records {
     int length = out.position() - start - HEADER_BYTES;
     out.putInt(start, length);
     out.putInt(start + Integer.BYTES, checksum(out.array(), start, length) ^ kind.ordinal());
-  }
-
-  /** Reads part of a file. Blocks. */
-  static byte[] fetch(ObjectStore store, ObjectStore.Listed file, long offset, int length) {
-    byte[] bytes = new byte[length];
-    if (length > 0) {
-      try (ObjectStore.Reader reader = store.open(file.key())) {
-        reader.readFully(offset, bytes, 0, length);
-      }
-    }
-    return bytes;
   }
 
   /** Whether the bytes are exactly one sound record of that kind. */

@@ -214,7 +214,7 @@ final class RunDirectory {
       // This is mostly enough for one copy: a page for each shard, and one for each 30 KB.
       int guess =
           (int) Math.min(file.size(), (ShardAssignment.SHARDS + 64 + end / 30_000) * Page.BYTES);
-      byte[] tail = Records.fetch(store, file, file.size() - guess, guess);
+      byte[] tail = Fetch.DIRECTORY.from(store, file, file.size() - guess, guess);
       ByteBuffer lengths = ByteBuffer.wrap(tail).position(guess - TRAILER_BYTES);
       for (long copy = 1; copy <= 2; copy++) {
         int length = lengths.getInt();
@@ -224,7 +224,7 @@ final class RunDirectory {
           byte[] record =
               inTail >= 0
                   ? Arrays.copyOfRange(tail, (int) inTail, (int) inTail + length)
-                  : Records.fetch(store, file, end - copy * length, length);
+                  : Fetch.DIRECTORY.from(store, file, end - copy * length, length);
           if (Records.is(Records.Kind.DIRECTORY, record)) {
             return new RunDirectory(ByteBuffer.wrap(record));
           }

@@ -167,7 +167,7 @@ final class RunReader implements AutoCloseable {
     fetchedAtNanos = System.nanoTime();
     long start = pages.getFirst().offset();
     byte[] bytes =
-        fetch(start, Math.toIntExact(pages.getLast().offset() + pages.getLast().bytes() - start));
+        fetch(Fetch.STRETCH, start, Math.toIntExact(pages.getLast().offset() + pages.getLast().bytes() - start));
     try {
       for (int i = 0; i < pages.size(); i++) {
         int from = (int) (pages.get(i).offset() - start);
@@ -225,7 +225,7 @@ final class RunReader implements AutoCloseable {
     try {
       if (!closed && !open.hasBlock(number)) {
         IndexBlock block = open.directory.blocks.get(number);
-        byte[] record = fetch(block.offset(), block.bytes());
+        byte[] record = fetch(Fetch.INDEX, block.offset(), block.bytes());
         if (Records.is(Records.Kind.FINGERPRINTS, record)) {
           open.keepBlock(number, record);
         } else {
@@ -247,12 +247,12 @@ final class RunReader implements AutoCloseable {
     if (!keep && page.uniform() && wanted.size() == 1) {
       int bytes = page.bytes() / page.count();
       long offset = page.offset() + (long) bytes * open.likelySlot(page, wanted.iterator().next());
-      Entry.pick(fetch(offset, bytes), wanted, found);
+      Entry.pick(fetch(Fetch.PAGE, offset, bytes), wanted, found);
       if (wanted.isEmpty()) {
         return true;
       }
     }
-    byte[] records = fetch(page.offset(), page.bytes());
+    byte[] records = fetch(Fetch.PAGE, page.offset(), page.bytes());
     boolean sound = Entry.pick(records, wanted, found);
     if (sound && keep) {
       try {
@@ -265,8 +265,8 @@ final class RunReader implements AutoCloseable {
     return sound;
   }
 
-  private byte[] fetch(long offset, int length) {
-    byte[] bytes = unlessMissing(() -> Records.fetch(store, file.listed(), offset, length));
+  private byte[] fetch(Fetch reason, long offset, int length) {
+    byte[] bytes = unlessMissing(() -> reason.from(store, file.listed(), offset, length));
     onFetch.run();
     return bytes;
   }

@@ -31,6 +31,7 @@ final class SegmentReader {
 
   private final ObjectStore store;
   private final ObjectStore.Listed file;
+  private final Fetch reason;
 
   /** The directory, or all of a small file that is mostly wanted. */
   private final byte[] head;
@@ -45,11 +46,12 @@ final class SegmentReader {
 
   /** For a reader of any shards. */
   SegmentReader(ObjectStore store, ObjectStore.Listed file) {
-    this(store, file, Segment.allShards());
+    this(store, file, Segment.allShards(), Fetch.SEGMENT);
   }
 
   /** For an owner of these shards, which leaves the other owners' shares unread. */
-  SegmentReader(ObjectStore store, ObjectStore.Listed file, BitSet wanted) {
+  SegmentReader(ObjectStore store, ObjectStore.Listed file, BitSet wanted, Fetch reason) {
+    this.reason = reason;
     this.store = store;
     this.file = file;
     head = fetchHead(wanted);
@@ -275,6 +277,6 @@ final class SegmentReader {
   }
 
   private byte[] fetch(Range range) {
-    return Records.fetch(store, file, range.from(), range.to() - range.from());
+    return reason.from(store, file, range.from(), range.to() - range.from());
   }
 }

@@ -50,7 +50,7 @@ final class SortedAnswers {
       RunDirectory directory = RunDirectory.read(store, file);
       pieces = shards -> ofRun(directory, shards);
     } else {
-      List<Piece> sorted = shelve(new SegmentReader(store, file).sorted(), shelf);
+      List<Piece> sorted = shelve(new SegmentReader(store, file, Segment.allShards(), Fetch.WHOLE).sorted(), shelf);
       pieces = shards -> ofSegment(sorted, shards);
     }
   }
@@ -109,7 +109,7 @@ final class SortedAnswers {
       found.add(
           () -> {
             List<Entry> entries = new ArrayList<>();
-            require(Entry.scan(Records.fetch(store, file, from, length), entries));
+            require(Entry.scan(Fetch.WHOLE.from(store, file, from, length), entries));
             return entries;
           });
     }

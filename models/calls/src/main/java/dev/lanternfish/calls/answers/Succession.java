@@ -159,7 +159,7 @@ public final class Succession {
         return false;
       }
       RunDirectory.Page page = directory.pages.get(number);
-      return Entry.salvage(Records.fetch(backup, file, page.offset(), page.bytes())).stream()
+      return Entry.salvage(Fetch.PAGE.from(backup, file, page.offset(), page.bytes())).stream()
           .anyMatch(
               own -> own.compareKey(entry) == 0 && own.storedAtMillis() >= entry.storedAtMillis());
     }

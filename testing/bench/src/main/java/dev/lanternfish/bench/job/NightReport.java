@@ -196,6 +196,7 @@ final class NightReport {
           counts.requests() / seconds,
           counts.megabytes() / seconds);
     }
+    add("answers", "reads of %s", counts.answerReads());
     add("hits", "%s", counts.hitRates());
   }
 

@@ -18,6 +18,8 @@ public record NodeCounts(Map<Series, Double> growth) {
   static final String DATA_CACHE = "lanternfish_data_cache_bytes_total";
   static final String BORROWED = "lanternfish_data_cache_borrowed_bytes_total";
   static final String FALLBACKS = "lanternfish_data_cache_fallbacks_total";
+  static final String ANSWER_READS = "lanternfish_answers_reads_total";
+  static final String ANSWER_BYTES = "lanternfish_answers_read_bytes_total";
   static final String CACHES = "cache_gets_total";
 
   public record Series(String metric, Map<String, String> labels) {
@@ -85,6 +87,20 @@ public record NodeCounts(Map<Series, Double> growth) {
                         bytes(traffic) / 1e6,
                         sum(ERRORS, series -> series.traffic().equals(traffic))))
         .collect(joining());
+  }
+
+  /** What was read of stored answers, by the part of their files. */
+  String answerReads() {
+    Map<String, Double> bytes = by(ANSWER_BYTES, series -> series.label("part"));
+    return by(ANSWER_READS, series -> series.label("part")).entrySet().stream()
+        .map(
+            part ->
+                "%s %,.0f MB in %,.0f"
+                    .formatted(
+                        part.getKey(),
+                        bytes.getOrDefault(part.getKey(), 0.0) / 1e6,
+                        part.getValue()))
+        .collect(joining(", "));
   }
 
   /** The share of hits of each cache that was asked. That of table data goes by bytes. */
