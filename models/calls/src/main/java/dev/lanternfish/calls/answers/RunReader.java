@@ -167,7 +167,10 @@ final class RunReader implements AutoCloseable {
     fetchedAtNanos = System.nanoTime();
     long start = pages.getFirst().offset();
     byte[] bytes =
-        fetch(Fetch.STRETCH, start, Math.toIntExact(pages.getLast().offset() + pages.getLast().bytes() - start));
+        fetch(
+            Fetch.STRETCH,
+            start,
+            Math.toIntExact(pages.getLast().offset() + pages.getLast().bytes() - start));
     try {
       for (int i = 0; i < pages.size(); i++) {
         int from = (int) (pages.get(i).offset() - start);

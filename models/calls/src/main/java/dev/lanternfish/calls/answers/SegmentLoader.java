@@ -274,7 +274,8 @@ final class SegmentLoader implements NamespaceGate.Loader {
       BitSet wanted = missing(shards, index.taken(namespace, segment.name()));
       Optional<Read> read =
           segment.read(
-              store, file -> read(new SegmentReader(store, file, wanted, Fetch.SEGMENT), segment, wanted));
+              store,
+              file -> read(new SegmentReader(store, file, wanted, Fetch.SEGMENT), segment, wanted));
       if (read.isEmpty()) {
         throw StoreException.damaged(store.uri(segment.key()), null);
       }

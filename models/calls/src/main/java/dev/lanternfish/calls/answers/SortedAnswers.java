@@ -50,7 +50,8 @@ final class SortedAnswers {
       RunDirectory directory = RunDirectory.read(store, file);
       pieces = shards -> ofRun(directory, shards);
     } else {
-      List<Piece> sorted = shelve(new SegmentReader(store, file, Segment.allShards(), Fetch.WHOLE).sorted(), shelf);
+      List<Piece> sorted =
+          shelve(new SegmentReader(store, file, Segment.allShards(), Fetch.WHOLE).sorted(), shelf);
       pieces = shards -> ofSegment(sorted, shards);
     }
   }

@@ -3,6 +3,7 @@ package dev.lanternfish.calls.flight;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.calls.outcomes.EpochEnded;
@@ -45,10 +46,7 @@ final class InboundLane implements AskPage.Lane {
   /** An asker whose lanes have had no more asks than this has no long queue to top up. */
   private static final int FEW_ASKS = 32;
 
-  private static final long HOLD_CHECK_NANOS = MILLISECONDS.toNanos(500);
-
-  /** A look-up that is still under way at so many checks has taken 1.5 to 2 s. */
-  private static final int CHECKS_BEFORE_HELD = 4;
+  private static final long HOLD_CHECK_NANOS = MILLISECONDS.toNanos(300);
 
   /** The memory of a question that rows bring after the lane's first, charged while it has asks. */
   private static final class QuestionMemory {
@@ -237,10 +235,12 @@ final class InboundLane implements AskPage.Lane {
   /** The asker of a small statement may rather have the call bought elsewhere than wait. */
   private void tellOfHolds() {
     holdCheckDue = false;
+    long now = loop.nanos();
     for (Ask ask : asks.values()) {
-      ask.checksSearching = ask.interest().isSearching() ? ask.checksSearching + 1 : 0;
-      if (ask.checksSearching >= CHECKS_BEFORE_HELD) {
-        send(new Frame.Held(id, ask.id));
+      if (!ask.interest().isSearching()) {
+        ask.searchingSince = now;
+      } else if (now - ask.searchingSince >= HOLD_CHECK_NANOS) {
+        send(new Frame.Held(id, ask.id, (int) NANOSECONDS.toMillis(now - ask.searchingSince)));
       }
     }
     checkHoldsLater();
@@ -407,7 +407,7 @@ final class InboundLane implements AskPage.Lane {
     private final CallKey key;
     private final Question.Size cap;
     private boolean hasDeparted;
-    private int checksSearching;
+    private long searchingSince = loop.nanos();
 
     /** It has left its flight with a result, and waits for the table of outcomes. */
     private boolean entering;

@@ -53,8 +53,8 @@ final class Lane implements PendingCall.Place {
     /** Its worker is late. This is repeated while that lasts. */
     void late(Lane lane);
 
-    /** Says whether to take back a call whose look-up its owner has held for seconds. */
-    boolean givesUpOnLookUp(PendingCall call, Lane lane);
+    /** Says whether to take back a call whose look-up its owner has held for so long. */
+    boolean givesUpOnLookUp(PendingCall call, Lane lane, int millis);
 
     /** Its link has closed. */
     void lost(Lane lane);
@@ -229,7 +229,7 @@ final class Lane implements PendingCall.Place {
     switch (frame) {
       case Frame.Returned returned -> returned(returned);
       case Frame.Departed(int _, int count) -> departed(count);
-      case Frame.Held(int _, int callId) -> held(callId);
+      case Frame.Held(int _, int callId, int millis) -> held(callId, millis);
       case Frame.Lapsed _ -> client.lapsed(this);
       case Frame.Failed failed -> client.fail(failed.error());
     }
@@ -259,8 +259,9 @@ final class Lane implements PendingCall.Place {
     }
   }
 
-  private void held(int callId) {
-    if (sent.get(callId) instanceof PendingCall call && client.givesUpOnLookUp(call, this)) {
+  private void held(int callId, int millis) {
+    if (sent.get(callId) instanceof PendingCall call
+        && client.givesUpOnLookUp(call, this, millis)) {
       wire.send(new Frame.Recall(id, callId));
     }
   }

@@ -96,6 +96,11 @@ final class OwnerLinks {
         : links.computeIfAbsent(assignment.get().owner(shard), this::connect);
   }
 
+  /** Whether the heirs of a lost owner may still be taking over its shards. */
+  boolean hasJustLostOne() {
+    return routes.hasJustLostOwner();
+  }
+
   /** Pings a worker for a while, so that {@link #isLate} can tell. */
   void watch(Peer worker) {
     links.computeIfAbsent(worker, this::connect).pulse.watch();

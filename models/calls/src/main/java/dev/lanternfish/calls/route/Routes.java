@@ -19,6 +19,7 @@ import java.util.function.LongSupplier;
  */
 final class Routes {
   private static final long AVOID_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long TAKEOVER_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   private final Membership membership;
   private final LongSupplier clock;
@@ -28,11 +29,13 @@ final class Routes {
   private final Map<Pool, Optional<ShardAssignment>> substitutes =
       new MapMaker().weakKeys().makeMap();
   private int version;
+  private long takeoverEndsAt;
   private volatile Set<Peer> late = Set.of();
 
   Routes(Membership membership, LongSupplier clock) {
     this.clock = clock;
     this.membership = membership;
+    takeoverEndsAt = clock.getAsLong();
   }
 
   Optional<ShardAssignment> assignment(Pool pool) {
@@ -80,7 +83,12 @@ final class Routes {
 
   void avoid(Peer owner) {
     avoidedSince.put(owner, clock.getAsLong());
+    takeoverEndsAt = clock.getAsLong() + TAKEOVER_NANOS;
     forget();
+  }
+
+  boolean hasJustLostOwner() {
+    return clock.getAsLong() < takeoverEndsAt;
   }
 
   List<Peer> avoided() {

@@ -305,8 +305,9 @@ final class SiteCaller implements Lane.Client {
   }
 
   @Override
-  public boolean givesUpOnLookUp(PendingCall call, Lane lane) {
-    return substitutes != null && substitutes.mayTakeHeld(call, lane.wire.owner(), asked.get());
+  public boolean givesUpOnLookUp(PendingCall call, Lane lane, int millis) {
+    return substitutes != null
+        && substitutes.mayTakeHeld(call, lane.wire.owner(), millis, asked.get());
   }
 
   @Override

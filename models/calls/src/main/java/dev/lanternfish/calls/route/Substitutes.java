@@ -36,6 +36,9 @@ final class Substitutes {
   /** By then the other owners have told how their first look-ups ended. */
   private static final long FIRST_LOOK_UPS_NANOS = MILLISECONDS.toNanos(150);
 
+  /** A substitute's answers are not stored, so an owner that is only starting is waited for. */
+  private static final int PATIENCE_MILLIS = 1750;
+
   private final OwnerLinks owners;
   private final Accounts accounts;
   private final Loop loop;
@@ -118,14 +121,18 @@ final class Substitutes {
   /**
    * Says whether a call whose look-up is held is to be taken once it is back. A held call may well
    * have a stored answer, so no more are taken than were bought anyway. Only a site of a few calls
-   * goes without that evidence.
+   * goes without that evidence, and so is always patient. Others are not just after an owner's
+   * loss, when its heirs hold look-ups for seconds whether or not they will find answers.
    *
    * @param asked the site's calls so far
    */
-  boolean mayTakeHeld(PendingCall call, Peer holder, long asked) {
+  boolean mayTakeHeld(PendingCall call, Peer holder, int heldMillis, long asked) {
+    boolean overdue = heldMillis >= PATIENCE_MILLIS;
     if (call.heldBy == null
         && hitRate.isLow()
-        && (held < hitRate.misses() || asked <= FEW_CALLS)
+        && (held < hitRate.misses()
+            ? overdue || owners.hasJustLostOne()
+            : overdue && asked <= FEW_CALLS)
         && otherThan(holder, call) != null) {
       held++;
       call.heldBy = holder;

@@ -82,8 +82,8 @@ public sealed interface Frame {
   /** The statement's lease has ended at the owner, which has just given its asks back. */
   record Lapsed(int lane) implements ToLane {}
 
-  /** The ask's look-up has taken seconds, and goes on. This is repeated while it does. */
-  record Held(int lane, int id) implements ToLane {}
+  /** The ask's look-up has taken at least so long, and goes on. This is repeated meanwhile. */
+  record Held(int lane, int id, int millis) implements ToLane {}
 
   record Pong() implements ToAsker {}
 

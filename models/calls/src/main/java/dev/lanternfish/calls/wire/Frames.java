@@ -106,7 +106,8 @@ public final class Frames {
       case Frame.Hedge(int lane, int id) -> start(out, Tag.HEDGE, lane).writeInt(id);
       case Frame.Departed(int lane, int count) -> start(out, Tag.DEPARTED, lane).writeInt(count);
       case Frame.Lapsed(int lane) -> start(out, Tag.LAPSED, lane);
-      case Frame.Held(int lane, int id) -> start(out, Tag.HELD, lane).writeInt(id);
+      case Frame.Held(int lane, int id, int millis) ->
+          start(out, Tag.HELD, lane).writeInt(id).writeInt(millis);
       case Frame.Pong() -> start(out, Tag.PONG, 0);
     }
   }
@@ -143,7 +144,7 @@ public final class Frames {
       case HEDGE -> new Frame.Hedge(lane, in.readInt());
       case DEPARTED -> new Frame.Departed(lane, in.readInt());
       case LAPSED -> new Frame.Lapsed(lane);
-      case HELD -> new Frame.Held(lane, in.readInt());
+      case HELD -> new Frame.Held(lane, in.readInt(), in.readInt());
       case PONG -> new Frame.Pong();
     };
   }

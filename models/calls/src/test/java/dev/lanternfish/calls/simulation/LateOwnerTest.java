@@ -158,6 +158,31 @@ class LateOwnerTest extends Simulated {
   }
 
   @Test
+  void newQuestionsHardlyWaitForTheHeirsOfALostOwner() {
+    query(rows("stored", 200)).finish();
+    double calm = waitsOfQueries(8, _ -> {}).stream().max(Double::compare).orElseThrow();
+    world.time.run(70);
+    world.workers.forEach(worker -> worker.disk.loadNanos = Timeline.nanos(4));
+    Run open = query(rows("open", 100)).start();
+    world.time.run(0.05);
+    world.kill(world.workers.getFirst());
+    Run repeated = query(rows("stored", 200)).start();
+
+    assertThat(waitsOfQueries(8, _ -> {})).allMatch(wait -> wait < calm + 0.7);
+    assertThat(open.finish().assertRight().seconds).isLessThan(calm + 0.7);
+    assertThat(repeated.finish().assertRight().stats().calls()).isZero();
+    assertThat(repeated.seconds).isGreaterThan(4);
+  }
+
+  @Test
+  void anOwnerThatLoadsForASecondWithNoLossIsWaitedFor() {
+    world.workers.getFirst().disk.loadNanos = Timeline.nanos(1.3);
+    query(rows("asked", 200)).finish();
+
+    assertThat(query(rows("asked", 200)).finish().stats().calls()).isZero();
+  }
+
+  @Test
   void aQueryWhoseAnswersAreStoredWaitsForAnOwnerThatLoadsThem() {
     query(rows("asked", 200)).finish();
     world.time.run(5);
