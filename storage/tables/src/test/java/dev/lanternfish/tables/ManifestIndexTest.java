@@ -1,5 +1,10 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.core.expr.Expr;
+import java.util.Map;
+import dev.lanternfish.tables.spi.Split;
+import dev.lanternfish.tables.schema.Pruning;
+import com.google.common.collect.Lists;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
@@ -84,6 +89,57 @@ class ManifestIndexTest {
     assertThat(
             locations(warehouse.storage.metadata().index().named(table.metadata(), named).stream()))
         .hasSameElementsAs(named);
+  }
+
+  /** The plain way is Iceberg's own planning, on each version of a table that keeps changing. */
+  @Test
+  void keptSplitsFollowFiltersAppendsAndMarks() {
+    var random = new Random(2);
+    warehouse.create("truncate(id, 4)", column("id", SqlType.BIGINT), column("n", SqlType.BIGINT));
+    for (long first = 0; first < 480; first += 40) {
+      boolean withNulls = random.nextBoolean();
+      warehouse.insert(
+          LongStream.range(first, first + 40)
+              .mapToObj(id -> row(id, withNulls && random.nextBoolean() ? null : id % 50))
+              .toList());
+      if (random.nextBoolean()) {
+        List<String> files = warehouse.table().files();
+        var marks = Map.of(files.get(random.nextInt(files.size())), new int[] {(int) first / 40 % 4});
+        warehouse.commit(transaction -> transaction.replace(T, List.of(), marks, List.of()));
+      }
+      Table table = warehouse.table();
+      for (int round = 0; round < 20; round++) {
+        int column = random.nextInt(2);
+        var filter =
+            new Expr.Call(
+                List.of("<", ">=", "=").get(random.nextInt(3)),
+                List.of(
+                    new Expr.ColumnRef(column, SqlType.BIGINT),
+                    new Expr.Constant(SqlType.BIGINT, random.nextLong(-5, column == 0 ? first + 45 : 55))),
+                SqlType.BOOLEAN);
+        Scan scan = Warehouse.scanAll(table.source(), filter);
+        var planned =
+            TableScanner.plan(
+                warehouse.storage.metadata(), table.metadata(), Pruning.of(scan, table.metadata()));
+        assertThat(warehouse.storage.splits(scan))
+            .as("%s", filter)
+            .map(split -> List.of(split.file().uri(), split.deletes().size()))
+            .containsExactlyInAnyOrderElementsOf(
+                Lists.transform(planned, task -> List.of(task.file().location(), task.deletes().size())));
+      }
+    }
+  }
+
+  @Test
+  void scansShareTheSplitsOfAManifestThroughLaterCommits() {
+    warehouse.create("id", column("id", SqlType.BIGINT));
+    warehouse.insert(List.of(row(1L), row(2L)));
+    var before = warehouse.storage.splits(Warehouse.scanAll(warehouse.table().source(), null));
+    warehouse.insert(List.of(row(3L)));
+
+    var after = warehouse.storage.splits(Warehouse.scanAll(warehouse.table().source(), null));
+
+    assertThat(after).hasSize(3).usingElementComparator((a, b) -> a == b ? 0 : 1).containsAll(before);
   }
 
   /** Each decoding makes its own objects. One that is overdue may be repeated, but not by all. */

@@ -22,6 +22,7 @@ import dev.lanternfish.bench.job.SearchBench;
 import dev.lanternfish.bench.job.ShapesBench;
 import dev.lanternfish.bench.job.SharesBench;
 import dev.lanternfish.bench.job.StoreRequestsBench;
+import dev.lanternfish.bench.job.StormsBench;
 import dev.lanternfish.bench.job.TokensBench;
 import dev.lanternfish.bench.job.WaitingBench;
 import dev.lanternfish.bench.job.WholeTableBench;
@@ -68,6 +69,7 @@ import picocli.CommandLine.Command;
       AnalystsBench.class,
       SharesBench.class,
       CoordinatorBench.class,
+      StormsBench.class,
       WaitingBench.class,
       SqlBench.class,
       EverydayBench.class,

@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
+import com.google.common.collect.Iterators;
+import java.util.Iterator;
 import static com.google.common.base.Preconditions.checkState;
 
 import com.google.common.primitives.Longs;
@@ -34,22 +36,22 @@ final class SplitQueue {
   private final ArrayDeque<SplitGroup> unlisted = new ArrayDeque<>();
   private Predicate<Split> isWanted = _ -> true;
 
+  /** Splits get their homes only as readers ask, since most large scans are held at once. */
+  private Iterator<Split> homeless = Collections.emptyIterator();
+
+  private final FileHomes<Peer> homes;
+
   /** Of those that are listed. */
   private int size;
 
   /** With one home, the splits keep their order for every reader. */
   SplitQueue(List<Split> splits, List<Peer> homes) {
+    this.homes = new FileHomes<>(homes, Peer::name);
     size = splits.size();
     if (homes.size() == 1) {
       byHome.put(homes.getFirst().name(), new ArrayDeque<>(splits));
-      return;
-    }
-
-    var byFile = new FileHomes<>(homes, Peer::name);
-    Map<String, String> homeOfFile = new HashMap<>();
-    for (Split split : splits) {
-      String home = homeOfFile.computeIfAbsent(split.file().uri(), uri -> byFile.of(uri).name());
-      byHome.computeIfAbsent(home, _ -> new ArrayDeque<>()).add(split);
+    } else {
+      homeless = splits.iterator();
     }
   }
 
@@ -105,6 +107,10 @@ final class SplitQueue {
     }
     size--;
     ArrayDeque<Split> own = byHome.get(reader.name());
+    while ((own == null || own.isEmpty()) && homeless.hasNext()) {
+      sendHome(homeless.next());
+      own = byHome.get(reader.name());
+    }
     if (own != null && !own.isEmpty()) {
       return own.remove();
     }
@@ -114,10 +120,16 @@ final class SplitQueue {
     return byHome.size() == 1 ? longest.removeFirst() : longest.removeLast();
   }
 
+  private void sendHome(Split split) {
+    String home = homes.of(split.file().uri()).name();
+    byHome.computeIfAbsent(home, _ -> new ArrayDeque<>()).add(split);
+  }
+
   /** Drops the splits that read none of the files that these do. */
   void keepFilesOf(List<Split> wanted) {
     Set<String> files = wanted.stream().flatMap(SplitQueue::files).collect(Collectors.toSet());
     isWanted = isWanted.and(split -> files(split).anyMatch(files::contains));
+    Iterators.filter(homeless, isWanted::test).forEachRemaining(this::sendHome);
     byHome.values().forEach(own -> own.removeIf(isWanted.negate()));
     size = byHome.values().stream().mapToInt(ArrayDeque::size).sum();
   }
@@ -140,6 +152,7 @@ final class SplitQueue {
   }
 
   void clear() {
+    homeless = Collections.emptyIterator();
     byHome.clear();
     unlisted.clear();
     size = 0;

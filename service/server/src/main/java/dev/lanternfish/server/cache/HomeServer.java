@@ -101,13 +101,17 @@ final class HomeServer {
    * If it is silent, or this node's disk is slow, the fault may be this node's, and they are not.
    */
   private void sendSignsOfLife() {
-    if (!open.isEmpty() && storeSilence.get().toNanos() < patienceNanos) {
+    if (!open.isEmpty() && !isStoreSilent()) {
       for (Serving serving : open.values()) {
         if (serving.isWaitingForStore()) {
           Frames.send(serving.id.link(), Kind.BYTES, serving.id.number());
         }
       }
     }
+  }
+
+  private boolean isStoreSilent() {
+    return storeSilence.get().toNanos() >= patienceNanos;
   }
 
   /** One request, on a thread of its own. */
@@ -137,7 +141,7 @@ final class HomeServer {
       try {
         Frames.Request request = Json.read(json, Frames.Request.class);
         RangeFetch fetch = ranges.fetch(request.key(), request.wanted());
-        if (fetch.isInVain()) {
+        if (fetch.isInVain() || (fetch.needsStore() && isStoreSilent())) {
           end = Kind.DECLINED;
         } else if (serve(fetch, request.asker())) {
           end = Kind.BYTES;

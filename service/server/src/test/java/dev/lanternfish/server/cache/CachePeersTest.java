@@ -1,5 +1,6 @@
 package dev.lanternfish.server.cache;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static dev.lanternfish.server.cache.CacheRig.SPLITS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -133,6 +134,30 @@ class CachePeersTest {
       rig.workers.getFirst().peers.shareAmong(List.of(rig.workers.getLast().peer()));
 
       rig.workers.getFirst().scanAll();
+    } finally {
+      answered.complete(null);
+    }
+  }
+
+  @Test
+  void aHomeThatKnowsItsStoreToBeSilentMakesNoReaderWaitForIt() throws IOException {
+    var answered = new CompletableFuture<Void>();
+    var asked = new AtomicInteger();
+    try (var rig = new CacheRig(directory, 2, AMPLE, BRIEF, BUDGET)) {
+      Worker reader = rig.workers.getFirst();
+      Worker home = rig.workers.getLast();
+      rig.workers.forEach(worker -> worker.peers.shareAmong(List.of(home.peer())));
+      home.onRead =
+          _ -> {
+            asked.incrementAndGet();
+            answered.join();
+          };
+      Thread.startVirtualThread(() -> home.storage.store().open(CacheRig.keyOf(LARGE)).readFully(0, new byte[1], 0, 1));
+      await().forever().until(() -> asked.get() == 1 && home.storage.storeSilence().compareTo(BRIEF) > 0);
+
+      reader.scanAll();
+
+      assertThat(asked).hasValue(1);
     } finally {
       answered.complete(null);
     }

@@ -1,5 +1,8 @@
 package dev.lanternfish.tables.iceberg;
 
+import org.apache.iceberg.expressions.StrictMetricsEvaluator;
+import com.google.common.base.Suppliers;
+import java.util.function.BooleanSupplier;
 import static dev.lanternfish.tables.iceberg.DecodedFiles.COLUMN_BYTES;
 
 import com.google.common.cache.Cache;
@@ -57,8 +60,16 @@ public final class ManifestIndex {
     }
   }
 
-  /** A manifest that a filter does not rule out, and those of its files that it does not. */
-  record Candidate(ManifestSummary summary, Supplier<Stream<FileScanTask>> files) {}
+  /**
+   * A manifest that a filter does not rule out, and those of its files that it does not.
+   *
+   * @param isReadWhole true only if those are all its files, and none has marked rows
+   */
+  record Candidate(
+      String path,
+      ManifestSummary summary,
+      Supplier<Stream<FileScanTask>> files,
+      BooleanSupplier isReadWhole) {}
 
   private final MetadataFiles metadata;
   private final Cache<Key, List<DataFile>> dataFiles =
@@ -118,7 +129,10 @@ public final class ManifestIndex {
     List<ManifestFile> manifests =
         manifests(table, ManifestContent.DATA).stream().filter(partitionRanges::eval).toList();
     Predicate<DataFile> wanted = file -> partitions.eval(file.partition()) && bounds.eval(file);
-    Function<DataFile, FileScanTask> task = withDeletes(table);
+    List<ListMultimap<String, DeleteFile>> deletes = deletes(table);
+    Function<DataFile, FileScanTask> task = withDeletes(table, deletes);
+    Supplier<Predicate<ManifestSummary>> readWhole =
+        Suppliers.memoize(() -> passesWhole(table, filter).and(mayBeMarked(deletes).negate()));
     fetch(table, manifests, summaries);
 
     List<Candidate> candidates = new ArrayList<>();
@@ -126,10 +140,21 @@ public final class ManifestIndex {
       ManifestSummary summary = summary(table, manifest);
       if (bounds.eval(summary.whole())) {
         candidates.add(
-            new Candidate(summary, () -> files(table, manifest).stream().filter(wanted).map(task)));
+            new Candidate(manifest.path(), summary, () -> files(table, manifest).stream().filter(wanted).map(task), () -> readWhole.get().test(summary)));
       }
     }
     return candidates;
+  }
+
+  private static Predicate<ManifestSummary> passesWhole(TableMetadata table, Expression filter) {
+    var everyRow = new StrictMetricsEvaluator(table.schema(), filter);
+    return summary -> everyRow.eval(summary.whole());
+  }
+
+  private static Predicate<ManifestSummary> mayBeMarked(
+      List<ListMultimap<String, DeleteFile>> deletes) {
+    return ManifestSummary.mayList(
+        deletes.stream().flatMap(each -> each.keySet().stream()).collect(Collectors.toSet()));
   }
 
   /**
@@ -142,11 +167,7 @@ public final class ManifestIndex {
     manifests.forEach(each -> small.addAll(each.summary.smallPartitions().asList()));
     Predicate<ManifestSummary> mayBeMerged =
         summary -> summary.smallPartitions().stream().anyMatch(hash -> small.count(hash) > 1);
-    Predicate<ManifestSummary> mayBeMarked =
-        ManifestSummary.mayList(
-            deletes(table).stream()
-                .flatMap(each -> each.keySet().stream())
-                .collect(Collectors.toSet()));
+    Predicate<ManifestSummary> mayBeMarked = mayBeMarked(deletes(table));
     var slim = tasksOf(table);
     return manifests.stream()
         .filter(each -> mayBeMerged.or(mayBeMarked).test(each.summary))
@@ -156,8 +177,8 @@ public final class ManifestIndex {
         .toList();
   }
 
-  private Function<DataFile, FileScanTask> withDeletes(TableMetadata table) {
-    List<ListMultimap<String, DeleteFile>> deletes = deletes(table);
+  private static Function<DataFile, FileScanTask> withDeletes(
+      TableMetadata table, List<ListMultimap<String, DeleteFile>> deletes) {
     var task = tasksOf(table);
     return file -> {
       List<DeleteFile> own = new ArrayList<>();
@@ -236,19 +257,19 @@ public final class ManifestIndex {
    * A statement needs a manifest for its statistics, and at once again for its splits. Caffeine
    * would have turned it away in between, as rarely used.
    */
-  private static CacheBuilder<Object, Object> leastRecentlyUsed(long columns) {
-    return CacheBuilder.newBuilder().concurrencyLevel(1).maximumWeight(columns);
+  static CacheBuilder<Object, Object> leastRecentlyUsed(long weight) {
+    return CacheBuilder.newBuilder().concurrencyLevel(1).maximumWeight(weight);
   }
 
   /** Statements that shared a read of the catalog meet a new manifest together, and one decodes. */
-  private static <V> V cached(
-      Cache<Key, V> cache, Flights<Key, V> flights, Key key, Supplier<V> load) {
+  static <K, V> V cached(
+      Cache<K, V> cache, Flights<K, V> flights, K key, Supplier<V> load) {
     V known = cache.getIfPresent(key);
     return known != null ? known : flights.share(key, () -> loadUnlessCached(cache, key, load));
   }
 
   /** Loads outside the cache's lock, so that a slow read holds up no other. */
-  private static <V> V loadUnlessCached(Cache<Key, V> cache, Key key, Supplier<V> load) {
+  private static <K, V> V loadUnlessCached(Cache<K, V> cache, K key, Supplier<V> load) {
     V value = cache.getIfPresent(key);
     if (value == null) {
       value = load.get();

@@ -35,6 +35,7 @@ import org.roaringbitmap.RoaringBitmap;
 record ManifestSummary(
     DataFile whole,
     ScanSource.File largest,
+    long rowGroups,
     ImmutableIntArray smallPartitions,
     ImmutableIntArray nameHashes) {
   /** Takes one file at least. */
@@ -42,6 +43,7 @@ record ManifestSummary(
     return new ManifestSummary(
         asOneFile(table, files),
         TableScanner.file(Collections.max(files, Comparator.comparingLong(DataFile::recordCount))),
+        files.stream().mapToLong(file -> SplitRanges.rowGroupEnds(file).length).sum(),
         ImmutableIntArray.copyOf(
             files.stream()
                 .filter(MergePolicy::isSmall)
@@ -93,7 +95,7 @@ record ManifestSummary(
   static Predicate<ManifestSummary> mayList(Set<String> locations) {
     RoaringBitmap hashes =
         RoaringBitmap.bitmapOfUnordered(locations.stream().mapToInt(String::hashCode).toArray());
-    return summary -> summary.nameHashes.stream().anyMatch(hashes::contains);
+    return summary -> !hashes.isEmpty() && summary.nameHashes.stream().anyMatch(hashes::contains);
   }
 
   /** Empty unless every file has the metric. */

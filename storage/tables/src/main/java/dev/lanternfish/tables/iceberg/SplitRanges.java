@@ -12,7 +12,7 @@ import org.apache.iceberg.DataFile;
  * little of each: every split costs a round trip to the coordinator, and on most workers a read of
  * its file's footer.
  */
-final class SplitRanges {
+record SplitRanges(long rowGroupsPerSplit) {
   /** The size of a split where the manifest does not say where row groups start. */
   private static final long BLIND_SPLIT_BYTES = 32 << 20;
 
@@ -31,11 +31,9 @@ final class SplitRanges {
     }
   }
 
-  private final long rowGroupsPerSplit;
-
-  SplitRanges(List<Layout> files) {
-    long rowGroups = files.stream().mapToLong(file -> file.rowGroupEnds.length()).sum();
-    rowGroupsPerSplit = Math.clamp(rowGroups / ENOUGH_SPLITS, 1, MOST_ROW_GROUPS);
+  /** For a scan of so many row groups. */
+  static SplitRanges of(long rowGroups) {
+    return new SplitRanges(Math.clamp(rowGroups / ENOUGH_SPLITS, 1, MOST_ROW_GROUPS));
   }
 
   /** Where each of the file's splits ends. The last ends with the file. */
@@ -57,7 +55,7 @@ final class SplitRanges {
         : readFields.stream().map(sizes::get).mapToLong(Long::longValue).sum();
   }
 
-  private static long[] rowGroupEnds(DataFile file) {
+  static long[] rowGroupEnds(DataFile file) {
     long size = file.fileSizeInBytes();
     LongStream starts =
         file.splitOffsets() == null

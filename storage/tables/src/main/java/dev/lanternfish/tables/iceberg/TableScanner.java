@@ -71,26 +71,11 @@ public final class TableScanner implements Scanner {
   private static final int MANY_MANIFESTS = 12;
   private static final int JUDGED_MANIFESTS = 3;
   private static final double NEARLY_ALL = 0.8;
-  private static final int SPLIT_BYTES = 300;
 
   /** So few are usually read by the node that lists their splits. */
   private static final int FEW_ROWS = 10_000;
 
-  /** A data file without its bounds, which for all of a table's files would not fit in memory. */
-  private record Uncut(
-      ScanSource.File file,
-      long rows,
-      SplitRanges.Layout layout,
-      List<Split.DeleteFile> deletes,
-      List<Integer> partitionFields) {}
-
-  private final Cache<Scan, List<Split>> wholeTables =
-      Caffeine.newBuilder()
-          .maximumWeight(Runtime.getRuntime().maxMemory() / 12 / SPLIT_BYTES)
-          .expireAfterAccess(Duration.ofMinutes(1))
-          .<Scan, List<Split>>weigher((_, splits) -> splits.size())
-          .build();
-  private final ListingTurns turns = new ListingTurns(Runtime.getRuntime().availableProcessors());
+  private final SplitLists lists = new SplitLists();
   private final MetadataFiles metadata;
   private final Function<ScanSource.Table, TableMetadata> tables;
   private final SnapshotFiles snapshots;
@@ -195,35 +180,24 @@ public final class TableScanner implements Scanner {
         summary.files(),
         summary.whole().recordCount(),
         Split.whole(summary.largest(), 0).memoryBytes(),
-        Suppliers.memoize(() -> listSplits(scan, manifest.files().get())));
+        Suppliers.memoize(() -> listSplits(scan, List.of(manifest))));
   }
 
   @Override
   public List<Split> splits(Scan scan) {
-    if (!readsAllOfManyFiles(scan)) {
-      List<Split> splits = listInTurn(scan);
-      if (splits.stream().mapToLong(Split::rows).sum() <= FEW_ROWS) {
-        parquet.prefetchSmall(Lists.transform(splits, Split::file));
-      }
-      return splits;
-    }
-    Scan unfiltered = new Scan(scan.source(), scan.columns(), null);
-    List<Split> splits = wholeTables.getIfPresent(unfiltered);
-    if (splits == null) {
-      splits = List.copyOf(listInTurn(unfiltered));
-      wholeTables.put(unfiltered, splits);
+    List<ManifestIndex.Candidate> manifests = manifests(scan);
+    List<Split> splits =
+        manifests.isEmpty() ? listSplits(scan, plan(scan)) : listSplits(scan, manifests);
+    if (splits.size() <= FEW_ROWS
+        && !readsAllOfManyFiles(scan)
+        && splits.stream().mapToLong(Split::rows).sum() <= FEW_ROWS) {
+      parquet.prefetchSmall(Lists.transform(splits, Split::file));
     }
     return splits;
   }
 
-  private List<Split> listInTurn(Scan scan) {
-    List<ManifestIndex.Candidate> manifests = manifests(scan);
-    if (manifests.isEmpty()) {
-      return listSplits(scan, plan(scan));
-    }
-    return turns.list(
-        manifests.stream().mapToLong(each -> each.summary().files()).sum(),
-        () -> listSplits(scan, manifests.stream().flatMap(each -> each.files().get())));
+  private List<Split> listSplits(Scan scan, List<ManifestIndex.Candidate> manifests) {
+    return lists.of(manifests, readFieldIds(scan), describer(scan));
   }
 
   private List<Split> listSplits(Scan scan, Stream<FileScanTask> files) {
@@ -245,38 +219,24 @@ public final class TableScanner implements Scanner {
       }
       tasks = requireNonNull(chained.get(false)).stream();
     }
-    boolean ours = TableSchema.isOurs(table(scan));
-    List<Integer> readFields = readFields(scan).stream().map(NestedField::fieldId).toList();
-    List<Uncut> uncut =
-        tasks
-            .map(
-                task ->
-                    new Uncut(
-                        file(task.file()),
-                        task.file().recordCount(),
-                        SplitRanges.Layout.of(task.file(), readFields),
-                        deletes(task),
-                        ours ? List.of() : partitionFields(task)))
-            .toList();
-    var ranges = new SplitRanges(Lists.transform(uncut, Uncut::layout));
-    for (Uncut each : uncut) {
-      // The ranges cover the whole file, so each row group is read once whatever the offsets say.
-      long start = 0;
-      for (long end : ranges.ends(each.layout)) {
-        long rows = Math.max(1, Math.round((double) each.rows * (end - start) / each.file.bytes()));
-        splits.add(
-            new Split(
-                each.file,
-                start,
-                end - start,
-                rows,
-                each.deletes,
-                List.of(),
-                each.partitionFields));
-        start = end;
-      }
-    }
+    splits.addAll(SplitLists.cut(tasks.map(describer(scan)).toList()));
     return splits;
+  }
+
+  private Function<FileScanTask, SplitLists.Uncut> describer(Scan scan) {
+    boolean ours = TableSchema.isOurs(table(scan));
+    List<Integer> readFields = readFieldIds(scan);
+    return task ->
+        new SplitLists.Uncut(
+            file(task.file()),
+            task.file().recordCount(),
+            SplitRanges.Layout.of(task.file(), readFields),
+            deletes(task),
+            ours ? List.of() : partitionFields(task));
+  }
+
+  private List<Integer> readFieldIds(Scan scan) {
+    return readFields(scan).stream().map(NestedField::fieldId).toList();
   }
 
   private List<NestedField> readFields(Scan scan) {

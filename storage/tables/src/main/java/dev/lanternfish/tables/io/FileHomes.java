@@ -16,7 +16,7 @@ public final class FileHomes<T> {
   private final long[] names;
 
   public FileHomes(List<T> nodes, Function<T, String> name) {
-    this.nodes = nodes;
+    this.nodes = List.copyOf(nodes);
     names = nodes.stream().map(name).mapToLong(FileHomes::hash).toArray();
   }
 
@@ -27,9 +27,12 @@ public final class FileHomes<T> {
   public T of(String uri) {
     long file = hash(uri);
     int best = 0;
-    for (int i = 1; i < names.length; i++) {
-      if (HashCommon.murmurHash3(names[i] ^ file) > HashCommon.murmurHash3(names[best] ^ file)) {
+    long highest = Long.MIN_VALUE;
+    for (int i = 0; i < names.length; i++) {
+      long score = HashCommon.murmurHash3(names[i] ^ file);
+      if (score > highest) {
         best = i;
+        highest = score;
       }
     }
     return nodes.get(best);

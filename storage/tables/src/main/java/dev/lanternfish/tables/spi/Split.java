@@ -90,7 +90,10 @@ public record Split(
 
   /** An estimate of the heap that reading it takes. */
   public long memoryBytes() {
-    long longest = following.stream().mapToLong(Split::length).reduce(length, Math::max);
+    long longest = length;
+    for (Split next : following) {
+      longest = Math.max(longest, next.length);
+    }
     return Math.min(READER_BYTES + 2 * longest, MOST_ESTIMATED_BYTES);
   }
 }

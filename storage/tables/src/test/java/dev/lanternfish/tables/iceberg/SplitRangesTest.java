@@ -40,6 +40,6 @@ class SplitRangesTest {
 
   private static long[] ends(int files, List<Integer> fields) {
     var file = SplitRanges.Layout.of(FILE, fields);
-    return new SplitRanges(Collections.nCopies(files, file)).ends(file);
+    return SplitRanges.of((long) files * file.rowGroupEnds().length()).ends(file);
   }
 }

@@ -14,7 +14,7 @@ public final class Timings {
   final String name;
   private final Queue<Double> seconds = new LinkedBlockingQueue<>();
 
-  Timings(String name) {
+  public Timings(String name) {
     this.name = name;
   }
 
@@ -35,7 +35,7 @@ public final class Timings {
     add((System.nanoTime() - start) / 1e9);
   }
 
-  void add(double taken) {
+  public void add(double taken) {
     seconds.add(taken);
   }
 
@@ -47,7 +47,7 @@ public final class Timings {
     return Quantiles.percentiles().index(index).compute(seconds);
   }
 
-  void print() {
+  public void print() {
     if (!seconds.isEmpty()) {
       System.out.printf(
           "  %-30s p50 %7.3f s, p99 %7.3f s, worst %7.3f s of %d%n",
