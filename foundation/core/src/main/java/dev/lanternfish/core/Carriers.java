@@ -8,11 +8,16 @@ import jdk.management.VirtualThreadSchedulerMXBean;
  * ones as there are carriers would stop all others. Each busy one therefore brings a carrier of its
  * own, and the kernel shares out the cores.
  */
-final class Carriers {
+public final class Carriers {
   private static final VirtualThreadSchedulerMXBean SCHEDULER =
       ManagementFactory.getPlatformMXBean(VirtualThreadSchedulerMXBean.class);
 
   private Carriers() {}
+
+  /** Whether more virtual threads wait for a carrier than there are carriers. */
+  public static boolean areCrowded() {
+    return SCHEDULER.getQueuedVirtualThreadCount() > SCHEDULER.getParallelism();
+  }
 
   static void add() {
     change(1);

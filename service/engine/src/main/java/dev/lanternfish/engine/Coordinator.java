@@ -247,6 +247,11 @@ public final class Coordinator implements Backend, AutoCloseable {
   }
 
   @Override
+  public void awaitLoginTurn() {
+    sessions.awaitLoginTurn();
+  }
+
+  @Override
   public Session open(String user, String database, Map<String, String> settings, Client client) {
     if (!database.equals(QualifiedName.DATABASE)) {
       throw new SqlException(

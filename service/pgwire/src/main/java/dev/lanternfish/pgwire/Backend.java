@@ -6,6 +6,9 @@ import java.util.Map;
 public interface Backend {
   Authenticator logins();
 
+  /** Comes before each costly step of a login, and may hold it back while the node is busy. */
+  default void awaitLoginTurn() {}
+
   /**
    * Opens a session for a user who has proved their password.
    *

@@ -6,6 +6,7 @@ import static java.util.Objects.requireNonNullElse;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.DataInputStream;
 import java.io.IOException;
 import java.net.Socket;
@@ -83,7 +84,10 @@ final class Handshake {
 
   private void startTls() throws IOException {
     socket.getOutputStream().write('S');
-    use(tls.context().getSocketFactory().createSocket(socket, null, true));
+    // The key exchange is most of a login's cost, and begins once the client's hello has come.
+    var hello = new ByteArrayInputStream(new byte[] {in.readByte()});
+    backend.awaitLoginTurn();
+    use(tls.context().getSocketFactory().createSocket(socket, hello, true));
   }
 
   private Login logIn(int version, Message startup) throws IOException {
@@ -106,6 +110,8 @@ final class Handshake {
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION, "the start-up message names no user");
     }
     authenticate(user);
+    // Logins that shared a write to the audit wake together.
+    backend.awaitLoginTurn();
     String database = requireNonNullElse(settings.remove("database"), user);
     var buffered = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
     return new Login(user, database, settings, buffered, out);

@@ -1,24 +1,23 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.core.expr.Expr;
-import java.util.Map;
-import dev.lanternfish.tables.spi.Split;
-import dev.lanternfish.tables.schema.Pruning;
-import com.google.common.collect.Lists;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Lists;
 import com.google.common.collect.Sets;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.tables.iceberg.MetadataFiles;
 import dev.lanternfish.tables.iceberg.TableScanner;
+import dev.lanternfish.tables.schema.Pruning;
 import dev.lanternfish.tables.spi.SplitGroup;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -104,7 +103,8 @@ class ManifestIndexTest {
               .toList());
       if (random.nextBoolean()) {
         List<String> files = warehouse.table().files();
-        var marks = Map.of(files.get(random.nextInt(files.size())), new int[] {(int) first / 40 % 4});
+        var marks =
+            Map.of(files.get(random.nextInt(files.size())), new int[] {(int) first / 40 % 4});
         warehouse.commit(transaction -> transaction.replace(T, List.of(), marks, List.of()));
       }
       Table table = warehouse.table();
@@ -115,7 +115,8 @@ class ManifestIndexTest {
                 List.of("<", ">=", "=").get(random.nextInt(3)),
                 List.of(
                     new Expr.ColumnRef(column, SqlType.BIGINT),
-                    new Expr.Constant(SqlType.BIGINT, random.nextLong(-5, column == 0 ? first + 45 : 55))),
+                    new Expr.Constant(
+                        SqlType.BIGINT, random.nextLong(-5, column == 0 ? first + 45 : 55))),
                 SqlType.BOOLEAN);
         Scan scan = Warehouse.scanAll(table.source(), filter);
         var planned =
@@ -125,7 +126,8 @@ class ManifestIndexTest {
             .as("%s", filter)
             .map(split -> List.of(split.file().uri(), split.deletes().size()))
             .containsExactlyInAnyOrderElementsOf(
-                Lists.transform(planned, task -> List.of(task.file().location(), task.deletes().size())));
+                Lists.transform(
+                    planned, task -> List.of(task.file().location(), task.deletes().size())));
       }
     }
   }
@@ -139,7 +141,10 @@ class ManifestIndexTest {
 
     var after = warehouse.storage.splits(Warehouse.scanAll(warehouse.table().source(), null));
 
-    assertThat(after).hasSize(3).usingElementComparator((a, b) -> a == b ? 0 : 1).containsAll(before);
+    assertThat(after)
+        .hasSize(3)
+        .usingElementComparator((a, b) -> a == b ? 0 : 1)
+        .containsAll(before);
   }
 
   /** Each decoding makes its own objects. One that is overdue may be repeated, but not by all. */

@@ -132,6 +132,11 @@ public final class ControlNode implements Cluster, Membership {
   }
 
   @Override
+  public List<Member> activeWorkers() {
+    return follower.known().activeWorkers();
+  }
+
+  @Override
   public Optional<Member> member(String name) {
     return Optional.ofNullable(follower.known().byName().get(name));
   }

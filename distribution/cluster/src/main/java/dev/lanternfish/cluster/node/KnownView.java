@@ -12,8 +12,12 @@ import java.util.List;
 import java.util.Map;
 
 /** A view made ready for look-ups on the path of a call. */
-record KnownView(View view, Map<String, Member> byName, Map<String, ShardAssignment> assignments) {
-  static final KnownView EMPTY = new KnownView(View.EMPTY, Map.of(), Map.of());
+record KnownView(
+    View view,
+    Map<String, Member> byName,
+    List<Member> activeWorkers,
+    Map<String, ShardAssignment> assignments) {
+  static final KnownView EMPTY = new KnownView(View.EMPTY, Map.of(), List.of(), Map.of());
 
   /** This view after a change, or unchanged if the change is old or starts from another. */
   KnownView after(View.Change change) {
@@ -37,7 +41,8 @@ record KnownView(View view, Map<String, Member> byName, Map<String, ShardAssignm
                 nextAssignments.put(gateway, same ? old : new ShardAssignment(owners, standIns));
               }
             });
-    return new KnownView(next, members, nextAssignments);
+    List<Member> active = next.members().stream().filter(Member::isActiveWorker).toList();
+    return new KnownView(next, members, active, nextAssignments);
   }
 
   boolean contains(Member member) {

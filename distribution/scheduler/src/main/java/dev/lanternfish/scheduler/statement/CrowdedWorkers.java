@@ -39,6 +39,11 @@ final class CrowdedWorkers {
     }
   }
 
+  /** Whether {@link #toLeave} has the worker. For most, that takes no list of all. */
+  boolean isToLeave(Peer worker, Supplier<List<Peer>> usable) {
+    return crowdedAt.containsKey(worker) && toLeave(usable).contains(worker);
+  }
+
   /** Never all of those that the scan could use. */
   Set<Peer> toLeave(Supplier<List<Peer>> usable) {
     long now = nanos.getAsLong();

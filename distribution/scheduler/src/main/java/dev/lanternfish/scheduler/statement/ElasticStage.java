@@ -79,7 +79,9 @@ final class ElasticStage {
     reader.fed &=
         !stage.splits.isEmpty()
             && statement.workers.takesSplits(placement.node)
-            && !toLeave().contains(placement.node);
+            && !(yieldsToCalls
+                && statement.scheduler.crowded.isToLeave(
+                    placement.node, statement.workers::usable));
     if (!reader.fed) {
       return null;
     }

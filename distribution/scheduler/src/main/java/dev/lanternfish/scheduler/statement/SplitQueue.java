@@ -1,9 +1,8 @@
 package dev.lanternfish.scheduler.statement;
 
-import com.google.common.collect.Iterators;
-import java.util.Iterator;
 import static com.google.common.base.Preconditions.checkState;
 
+import com.google.common.collect.Iterators;
 import com.google.common.primitives.Longs;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.tables.io.FileHomes;
@@ -14,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

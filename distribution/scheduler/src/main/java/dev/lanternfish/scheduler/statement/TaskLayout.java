@@ -132,7 +132,7 @@ final class TaskLayout {
             tasks,
             Math.max(rows(tasks), rowsByBytes(fragment, splits)),
             splits.size(),
-            splits),
+            readerBytes(fragment)),
         nodes.subList(0, kind == Stage.Kind.FIXED ? tasks : 1),
         new SplitQueue(splits, able));
   }
@@ -150,13 +150,19 @@ final class TaskLayout {
     Peer first = workers.get(Math.floorMod(-fragment.id(), workers.size()));
     SplitQueue splits = SplitQueue.inOrder(groups, first);
     int tasks = tasks(fragment, splits.size());
-    long memory = groups.stream().mapToLong(SplitGroup::memoryBytes).max().orElse(0);
     return new Stage(
         fragment,
         Stage.Kind.SPARING,
-        size(fragment, tasks, rows(tasks), splits.size(), memory),
+        size(fragment, tasks, rows(tasks), splits.size(), readerBytes(fragment)),
         List.of(first),
         splits);
+  }
+
+  private long readerBytes(Fragment fragment) {
+    return statement.splitGroups(fragment).stream()
+        .mapToLong(SplitGroup::memoryBytes)
+        .max()
+        .orElse(0);
   }
 
   private long rows(int tasks) {

@@ -13,7 +13,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The workers that one statement may use: the active ones, less those that just failed it. */
 final class Workers {
@@ -67,9 +66,12 @@ final class Workers {
   }
 
   private boolean isBlamed(Peer peer, boolean desperate) {
-    return Stream.of(blamed, blamedByAll)
-        .flatMap(blames -> Stream.ofNullable(blames.get(peer)))
-        .anyMatch(blame -> blame.isNewerThan(desperate ? IF_NO_OTHER : blame.lasts()));
+    return isBlamedIn(blamed, peer, desperate) || isBlamedIn(blamedByAll, peer, desperate);
+  }
+
+  private static boolean isBlamedIn(Map<Peer, Blame> blames, Peer peer, boolean desperate) {
+    return blames.get(peer) instanceof Blame blame
+        && blame.isNewerThan(desperate ? IF_NO_OTHER : blame.lasts());
   }
 
   /** Also those that are draining or slow, or that it may not use. */

@@ -75,6 +75,10 @@ public final class Sessions {
     OpenTransactions.share(services.tables(), services.coordinators());
   }
 
+  public void awaitLoginTurn() {
+    turns.awaitLoginTurn();
+  }
+
   public Session open(String user, Map<String, String> startup, Client client) {
     return create(user, startup, client);
   }

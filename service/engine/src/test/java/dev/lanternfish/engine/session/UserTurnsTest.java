@@ -10,6 +10,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,16 +28,39 @@ class UserTurnsTest {
 
   @Test
   void aStatementIsPlannedBeforeMostOfAnotherUsersEarlierBurst() throws Exception {
+    assertThat(begunBefore(_ -> ana.awaitTurn(), () -> turns.of("bo").awaitTurn()))
+        .isLessThan(BURST / 2);
+  }
+
+  @Test
+  void theNodesOwnWorkRunsBeforeMostOfManyUsersEarlierBurst() throws Exception {
+    assertThat(begunBefore(i -> turns.of("user" + i).awaitTurn(), () -> {})).isLessThan(BURST / 2);
+  }
+
+  @Test
+  void aStatementIsPlannedBeforeMostOfAnEarlierBurstOfLogins() throws Exception {
+    assertThat(begunBefore(_ -> turns.awaitLoginTurn(), ana::awaitTurn)).isLessThan(BURST / 2);
+  }
+
+  @Test
+  void aLoginComesBeforeMostOfManyUsersEarlierBurst() throws Exception {
+    assertThat(begunBefore(i -> turns.of("user" + i).awaitTurn(), turns::awaitLoginTurn))
+        .isLessThan(BURST / 2);
+  }
+
+  /** How many of a burst have had their turn when a later thread has had its own. */
+  private int begunBefore(IntConsumer turnInBurst, Runnable laterTurn) throws Exception {
     var allArrived = new AtomicBoolean();
     var begun = new AtomicInteger();
     for (int i = 0; i < BURST; i++) {
+      int number = i;
       sessions.execute(
           () -> {
             // Keeps the carriers busy, so that the whole burst is in the run queue first.
             while (!allArrived.get()) {
               Thread.onSpinWait();
             }
-            ana.awaitTurn();
+            turnInBurst.accept(number);
             begun.incrementAndGet();
             plan();
           });
@@ -44,12 +68,11 @@ class UserTurnsTest {
     Future<Integer> begunBefore =
         sessions.submit(
             () -> {
-              turns.of("bo").awaitTurn();
+              laterTurn.run();
               return begun.get();
             });
     allArrived.set(true);
-
-    assertThat(begunBefore.get()).isLessThan(BURST / 2);
+    return begunBefore.get();
   }
 
   /** Computes without ever giving up its carrier. */

@@ -23,7 +23,8 @@ final class Frames {
     /** From the home, with the next bytes. With none, it says that the home waits for the store. */
     BYTES,
     /**
-     * From the home, which would not keep the bytes, was refused them, or hears nothing from the store. The reader asks the store.
+     * From the home, which would not keep the bytes, was refused them, or hears nothing from the
+     * store. The reader asks the store.
      */
     DECLINED,
     /** From the home, which cannot give the bytes. */

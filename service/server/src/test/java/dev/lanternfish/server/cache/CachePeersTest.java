@@ -1,6 +1,5 @@
 package dev.lanternfish.server.cache;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static dev.lanternfish.server.cache.CacheRig.SPLITS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -22,6 +21,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
@@ -152,8 +152,11 @@ class CachePeersTest {
             asked.incrementAndGet();
             answered.join();
           };
-      Thread.startVirtualThread(() -> home.storage.store().open(CacheRig.keyOf(LARGE)).readFully(0, new byte[1], 0, 1));
-      await().forever().until(() -> asked.get() == 1 && home.storage.storeSilence().compareTo(BRIEF) > 0);
+      Thread.startVirtualThread(
+          () -> home.storage.store().open(CacheRig.keyOf(LARGE)).readFully(0, new byte[1], 0, 1));
+      await()
+          .forever()
+          .until(() -> asked.get() == 1 && home.storage.storeSilence().compareTo(BRIEF) > 0);
 
       reader.scanAll();
 

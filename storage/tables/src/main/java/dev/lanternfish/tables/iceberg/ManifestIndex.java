@@ -1,10 +1,8 @@
 package dev.lanternfish.tables.iceberg;
 
-import org.apache.iceberg.expressions.StrictMetricsEvaluator;
-import com.google.common.base.Suppliers;
-import java.util.function.BooleanSupplier;
 import static dev.lanternfish.tables.iceberg.DecodedFiles.COLUMN_BYTES;
 
+import com.google.common.base.Suppliers;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.HashMultiset;
@@ -17,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiFunction;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -40,6 +39,7 @@ import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.expressions.ResidualEvaluator;
+import org.apache.iceberg.expressions.StrictMetricsEvaluator;
 import org.apache.iceberg.types.Types;
 
 /**
@@ -140,7 +140,11 @@ public final class ManifestIndex {
       ManifestSummary summary = summary(table, manifest);
       if (bounds.eval(summary.whole())) {
         candidates.add(
-            new Candidate(manifest.path(), summary, () -> files(table, manifest).stream().filter(wanted).map(task), () -> readWhole.get().test(summary)));
+            new Candidate(
+                manifest.path(),
+                summary,
+                () -> files(table, manifest).stream().filter(wanted).map(task),
+                () -> readWhole.get().test(summary)));
       }
     }
     return candidates;
@@ -262,8 +266,7 @@ public final class ManifestIndex {
   }
 
   /** Statements that shared a read of the catalog meet a new manifest together, and one decodes. */
-  static <K, V> V cached(
-      Cache<K, V> cache, Flights<K, V> flights, K key, Supplier<V> load) {
+  static <K, V> V cached(Cache<K, V> cache, Flights<K, V> flights, K key, Supplier<V> load) {
     V known = cache.getIfPresent(key);
     return known != null ? known : flights.share(key, () -> loadUnlessCached(cache, key, load));
   }

@@ -1,16 +1,15 @@
 package dev.lanternfish.tables.iceberg;
 
 import static java.util.stream.Collectors.toMap;
-import dev.lanternfish.tables.iceberg.ManifestIndex.Candidate;
-import com.google.common.collect.Maps;
-import java.util.Map;
+
 import com.google.common.cache.Cache;
-import com.google.common.collect.Lists;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.tables.iceberg.ManifestIndex.Candidate;
 import dev.lanternfish.tables.io.Flights;
 import dev.lanternfish.tables.spi.Split;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.apache.iceberg.FileScanTask;
@@ -42,9 +41,7 @@ final class SplitLists {
 
   /** Gives what {@link #cut(List)} does for all the files that the manifests yield. */
   List<Split> of(
-      List<Candidate> manifests,
-      List<Integer> readFields,
-      Function<FileScanTask, Uncut> describe) {
+      List<Candidate> manifests, List<Integer> readFields, Function<FileScanTask, Uncut> describe) {
     List<Candidate> whole = new ArrayList<>();
     List<Candidate> partial = new ArrayList<>();
     manifests.forEach(each -> (each.isReadWhole().getAsBoolean() ? whole : partial).add(each));

@@ -12,10 +12,12 @@ import java.util.function.Supplier;
  */
 public record SplitGroup(int size, long rows, long memoryBytes, Supplier<List<Split>> splits) {
   public static SplitGroup of(List<Split> splits) {
-    return new SplitGroup(
-        splits.size(),
-        splits.stream().mapToLong(Split::rows).sum(),
-        splits.stream().mapToLong(Split::memoryBytes).max().orElse(0),
-        () -> splits);
+    long rows = 0;
+    long memoryBytes = 0;
+    for (Split split : splits) {
+      rows += split.rows();
+      memoryBytes = Math.max(memoryBytes, split.memoryBytes());
+    }
+    return new SplitGroup(splits.size(), rows, memoryBytes, () -> splits);
   }
 }

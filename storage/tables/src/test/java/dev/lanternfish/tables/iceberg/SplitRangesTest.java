@@ -2,7 +2,6 @@ package dev.lanternfish.tables.iceberg;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;

@@ -68,7 +68,10 @@ public final class StormsBench implements Callable<Integer> {
       System.out.printf("Creating the users took %s%n", clock);
       var users =
           new Analysts(
-              rig, analysts, Duration.ofSeconds(20), Map.of(Kind.SEARCH, 0.15, Kind.ESTIMATE, 0.05));
+              rig,
+              analysts,
+              Duration.ofSeconds(20),
+              Map.of(Kind.SEARCH, 0.15, Kind.ESTIMATE, 0.05));
       var feeder = new Feeder(Feeder.TICKETS, Duration.ofSeconds(1));
       Future<Double> feed = threads.submit(() -> feeder.run(rig::connectToAny, 3, done::get));
       try {
