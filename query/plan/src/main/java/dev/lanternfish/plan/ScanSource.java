@@ -1,10 +1,13 @@
 package dev.lanternfish.plan;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.annotation.Nulls;
 import com.google.common.collect.ImmutableSortedMap;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,6 +28,7 @@ public sealed interface ScanSource {
    * @param schemaHash of another engine's table, which also tells apart the fields of its structs
    * @param outside for a catalog's table, its metadata, of which the location is then only a name
    * @param lossy whether a value that SQL cannot hold is read as the nearest that it can
+   * @param textIndexes change no row, so they do not tell two tables apart
    */
   record Table(
       String name,
@@ -33,22 +37,53 @@ public sealed interface ScanSource {
       @Nullable List<Integer> fieldIds,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String schemaHash,
       @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable String outside,
-      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lossy)
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean lossy,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) @JsonSetter(nulls = Nulls.AS_EMPTY)
+          List<TextIndex> textIndexes)
       implements ScanSource {
     public Table(String name, List<Column> columns, String metadataLocation) {
-      this(name, columns, metadataLocation, null, null, null, false);
+      this(name, columns, metadataLocation, null);
+    }
+
+    public Table(
+        String name,
+        List<Column> columns,
+        String metadataLocation,
+        @Nullable List<Integer> fieldIds) {
+      this(name, columns, metadataLocation, fieldIds, null, null, false, List.of());
+    }
+
+    public Table withTextIndexes(List<TextIndex> all) {
+      return new Table(name, columns, metadataLocation, fieldIds, schemaHash, outside, lossy, all);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Table table && identity().equals(table.identity());
+    }
+
+    @Override
+    public int hashCode() {
+      return identity().hashCode();
+    }
+
+    private List<@Nullable Object> identity() {
+      return Arrays.asList(name, columns, metadataLocation, fieldIds, schemaHash, outside, lossy);
     }
 
     public Table withSchemaHash(String hash) {
-      return new Table(name, columns, metadataLocation, fieldIds, hash, outside, lossy);
+      return new Table(
+          name, columns, metadataLocation, fieldIds, hash, outside, lossy, textIndexes);
     }
 
     public Table withOutside(String snapshot) {
-      return new Table(name, columns, metadataLocation, fieldIds, schemaHash, snapshot, lossy);
+      return new Table(
+          name, columns, metadataLocation, fieldIds, schemaHash, snapshot, lossy, textIndexes);
     }
 
     public Table withLossy(boolean allowed) {
-      return new Table(name, columns, metadataLocation, fieldIds, schemaHash, outside, allowed);
+      return new Table(
+          name, columns, metadataLocation, fieldIds, schemaHash, outside, allowed, textIndexes);
     }
 
     /** Whether no two of its files have one name in different folders, as other engines' may. */
@@ -65,7 +100,8 @@ public sealed interface ScanSource {
           fieldIds == null ? null : fieldIds.subList(0, first.size()),
           schemaHash,
           outside,
-          lossy);
+          lossy,
+          textIndexes);
     }
   }
 

@@ -27,6 +27,7 @@ import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.engine.coordination.LostCommits;
 import dev.lanternfish.engine.coordination.PeerVersions;
 import dev.lanternfish.engine.coordination.Periodic;
+import dev.lanternfish.engine.coordination.WorkerCalls;
 import dev.lanternfish.engine.job.AutoOptimizer;
 import dev.lanternfish.engine.job.IndexUpkeep;
 import dev.lanternfish.engine.job.JobBatches;
@@ -140,6 +141,7 @@ public final class Coordinator implements Backend, AutoCloseable {
             runner,
             calls,
             coordinators,
+            new WorkerCalls(rpc, cluster.membership()),
             new LostCommits(catalog, coordinators),
             new StatementTracker(coordinators, limits, catalog, audit),
             audit,
@@ -161,7 +163,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     coordinators.answer(BatchTask.MAY_SEND, batches::maySend);
     coordinators.answer(
         Lifetimes.GET, _ -> JobEntry.answerLifetimes(new CatalogView(catalog.snapshot())));
-    optimizer = new AutoOptimizer(services, new MergeWorkers(rpc, cluster.membership()));
+    optimizer = new AutoOptimizer(services, new MergeWorkers(services.workers()));
     jobMeters = new JobMeters(jobs);
     sessions = new Sessions(services, jobs, results);
     revocations = new Revocations(services, sessions);

@@ -15,6 +15,7 @@ import dev.lanternfish.cluster.node.OlderCluster;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.attachment.LocationFiles;
 import dev.lanternfish.engine.Coordinator;
+import dev.lanternfish.engine.coordination.IndexWorkers;
 import dev.lanternfish.engine.job.MergeWorkers;
 import dev.lanternfish.engine.results.ResultCache;
 import dev.lanternfish.exec.memory.MemoryPool;
@@ -195,6 +196,7 @@ public final class Node implements AutoCloseable {
         }
       }
       MergeWorkers.serve(rpc, storage::merge);
+      IndexWorkers.serve(rpc, storage);
       drain = this::drainWorker;
       join();
       new WarmUpPlan(

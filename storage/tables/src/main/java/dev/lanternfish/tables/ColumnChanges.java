@@ -65,7 +65,7 @@ public final class ColumnChanges {
   private void dropIndexOn(Table table, String column) {
     int fieldId = table.schema().field(table.position(column)).fieldId();
     transaction.update(
-        catalog -> VectorIndex.dropAll(catalog, table.entry(), field -> field == fieldId));
+        catalog -> TableIndex.dropAll(catalog, table.entry(), field -> field == fieldId));
   }
 
   private void setColumn(int position, @Nullable TableColumn column, boolean fitsAnyRow) {

@@ -1,16 +1,21 @@
 package dev.lanternfish.tables;
 
+import com.google.common.collect.Lists;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.nearest.Codebook;
+import dev.lanternfish.expr.search.Language;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.TextIndex;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.derived.IndexFiles;
 import dev.lanternfish.tables.iceberg.FileNames;
+import dev.lanternfish.tables.postings.IndexTask;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.connector.SourcePage;
@@ -23,6 +28,7 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -30,7 +36,8 @@ import org.apache.iceberg.FileScanTask;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Makes the files of a table's vector indexes on this node, and stages what the catalog must know.
+ * Makes the files of a table's indexes, and stages what the catalog must know. Those of vectors are
+ * made on this node.
  */
 public final class IndexBuilder {
   /** A codebook is learned again once its table has grown so many times. */
@@ -52,6 +59,7 @@ public final class IndexBuilder {
   private final Table table;
   private final int threads;
   private final Runnable checkNotCancelled;
+  private Consumer<List<IndexTask>> indexTexts = this::indexHere;
 
   /**
    * @param checkNotCancelled is called on any thread, and throws to stop the work
@@ -70,30 +78,57 @@ public final class IndexBuilder {
     this.checkNotCancelled = checkNotCancelled;
   }
 
-  /** Conflicts only with a change of the table's columns. */
+  /** Has other nodes write the files of text indexes. */
+  public IndexBuilder sharingOut(Consumer<List<IndexTask>> runTasks) {
+    indexTexts = runTasks;
+    return this;
+  }
+
+  private void indexHere(List<IndexTask> tasks) {
+    runAll(Lists.transform(tasks, task -> () -> task.run(storage, storage.postings())));
+  }
+
+  /** Indexes vectors. It conflicts only with a change of the table's columns. */
   public void create(String name, String column) {
+    Predicate<SqlType> isVector =
+        type -> SqlType.REAL.equals(type.element()) || SqlType.DOUBLE.equals(type.element());
+    rebuild(register(name, column, isVector, null), _ -> true);
+  }
+
+  /** The same for the words of texts. */
+  public void create(String name, String column, Language language) {
+    Predicate<SqlType> isText = type -> type.kind() == Kind.TEXT || type.kind() == Kind.VARCHAR;
+    TableIndex index = register(name, column, isText, language);
+    String root = table.newDerivedRoot();
+    indexMissing(index, root);
+    transaction.update(newest -> index.isIn(newest) ? index.setRoot(root) : Change.NONE);
+  }
+
+  private TableIndex register(
+      String name, String column, Predicate<SqlType> suits, @Nullable Language language) {
     int position = table.position(column);
     SqlType type = table.columns().get(position).type();
-    if (!(type.element() instanceof SqlType element
-        && (element.equals(SqlType.REAL) || element.equals(SqlType.DOUBLE)))) {
-      throw SqlException.unsupported("an index on a column of type " + type);
+    if (!suits.test(type)) {
+      throw SqlException.unsupported(
+          (language == null ? "an index" : "a text index") + " on a column of type " + type);
     }
     var index =
-        new VectorIndex(
+        new TableIndex(
             new TableName(table.name().schema(), name),
             table.entry().folder(),
             table.id(),
-            table.schema().field(position).fieldId());
+            table.schema().field(position).fieldId(),
+            language);
     transaction.relyOnColumns(table.name());
     transaction.update(index::create);
-    rebuild(index, _ -> true);
+    return index;
   }
 
   /**
    * Learns again each codebook that may be made from rows of files that the table no longer has.
    */
   public void forgetRemovedRows() {
-    for (VectorIndex index : table.indexes()) {
+    for (TableIndex index : table.indexes()) {
       if (index.codebook(transaction.catalog()).orElse(null) instanceof String root
           && files
               .provenance(root)
@@ -111,9 +146,11 @@ public final class IndexBuilder {
    */
   public boolean keepUp() {
     boolean staged = false;
-    for (VectorIndex index : table.indexes()) {
-      Optional<String> root = index.codebook(transaction.catalog());
-      if (root.isPresent() && isCurrent(root.get())) {
+    for (TableIndex index : table.indexes()) {
+      Optional<String> root = index.root(transaction.catalog());
+      if (index.language() != null) {
+        root.ifPresent(key -> indexMissing(index, key));
+      } else if (root.isPresent() && isCurrent(root.get())) {
         encodeMissing(index, root.get());
       } else {
         // Whoever replaced it meanwhile may have done so to erase rows that this snapshot has.
@@ -143,7 +180,7 @@ public final class IndexBuilder {
     return table.files().stream().map(FileNames::key).collect(Collectors.toSet());
   }
 
-  private void rebuild(VectorIndex index, Predicate<CatalogSnapshot> stillWanted) {
+  private void rebuild(TableIndex index, Predicate<CatalogSnapshot> stillWanted) {
     String root =
         table.rows() < Codebook.FEWEST_VECTORS
             ? null
@@ -153,7 +190,7 @@ public final class IndexBuilder {
     }
     transaction.update(
         newest ->
-            index.isIn(newest) && stillWanted.test(newest) ? index.setCodebook(root) : Change.NONE);
+            index.isIn(newest) && stillWanted.test(newest) ? index.setRoot(root) : Change.NONE);
   }
 
   private <T> T inTurn(Semaphore turns, Supplier<T> step) {
@@ -167,7 +204,7 @@ public final class IndexBuilder {
     }
   }
 
-  private Optional<String> learn(VectorIndex index) {
+  private Optional<String> learn(TableIndex index) {
     VectorSample sample = VectorSample.of(storage, column(index), table.rows(), this::runAll);
     if (sample.vectors().size() < Codebook.FEWEST_VECTORS) {
       return Optional.empty();
@@ -180,22 +217,30 @@ public final class IndexBuilder {
     return Optional.of(root);
   }
 
-  private void encodeMissing(VectorIndex index, String root) {
+  private void encodeMissing(TableIndex index, String root) {
+    runAll(Lists.transform(uncovered(root), file -> () -> encode(column(index), root, file)));
+  }
 
-    runAll(
-        table
-            .tasks()
-            .map(FileScanTask::file)
-            .filter(file -> file.recordCount() >= IndexFiles.FEWEST_ROWS)
-            .filter(VectorIndex.hasCodes(storage, root).negate())
-            // With its deleted rows, which older snapshots still have.
-            .map(
-                file ->
-                    Split.whole(
-                        new ScanSource.File(file.location(), file.fileSizeInBytes(), 0),
-                        file.recordCount()))
-            .<Runnable>map(split -> () -> encode(column(index), root, split))
-            .toList());
+  private void indexMissing(TableIndex index, String root) {
+    storage.postings().ensureRoot(root);
+    TextIndex text = index.asText(table, root);
+    indexTexts.accept(
+        uncovered(root).stream().map(file -> new IndexTask(table.source(), text, file)).toList());
+  }
+
+  /** With their deleted rows, which older snapshots still have. */
+  private List<Split> uncovered(String root) {
+    return table
+        .tasks()
+        .map(FileScanTask::file)
+        .filter(file -> file.recordCount() >= IndexFiles.FEWEST_ROWS)
+        .filter(TableIndex.isCovered(storage, root).negate())
+        .map(
+            file ->
+                Split.whole(
+                    new ScanSource.File(file.location(), file.fileSizeInBytes(), 0),
+                    file.recordCount()))
+        .toList();
   }
 
   private void encode(Scan column, String root, Split file) {
@@ -212,7 +257,7 @@ public final class IndexBuilder {
     codes.finish(file.file().uri());
   }
 
-  private Scan column(VectorIndex index) {
+  private Scan column(TableIndex index) {
     return new Scan(table.source(), List.of(index.position(table)), null);
   }
 

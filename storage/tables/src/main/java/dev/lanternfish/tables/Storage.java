@@ -46,6 +46,7 @@ import dev.lanternfish.tables.outside.OutsideCatalogs;
 import dev.lanternfish.tables.parquet.FileEstimator;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import dev.lanternfish.tables.postgres.PostgresTable;
+import dev.lanternfish.tables.postings.PostingsFiles;
 import dev.lanternfish.tables.schema.ScannedSchema;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.PageSink;
@@ -88,6 +89,7 @@ public final class Storage implements Scanner, AutoCloseable {
   private final TableScanner tableScanner;
   private final RowFinder rowFinder;
   private final IndexFiles indexFiles;
+  private final PostingsFiles postings;
   private final ParquetScanner parquetScanner;
   private final TextScanner textScanner;
   private final LoadedFiles loadedFiles;
@@ -123,6 +125,7 @@ public final class Storage implements Scanner, AutoCloseable {
     rowFinder = new RowFinder(metadata, parquet, tableScanner);
     parquetScanner = new ParquetScanner(parquet, estimator);
     textScanner = new TextScanner(locations);
+    postings = new PostingsFiles(this.store);
     indexFiles = new IndexFiles(this.store);
     loadedFiles = new LoadedFiles(this.store, locations);
     loads = new Loads(locations, loadedFiles, this::describe, new FileScreen(locations, parquet));
@@ -183,6 +186,10 @@ public final class Storage implements Scanner, AutoCloseable {
 
   public IndexFiles indexFiles() {
     return indexFiles;
+  }
+
+  public PostingsFiles postings() {
+    return postings;
   }
 
   /** Empty unless the scan reads all of a table whose manifests can stand in for its rows. */
@@ -430,7 +437,7 @@ public final class Storage implements Scanner, AutoCloseable {
 
   /** Writes the task's file on this thread. */
   public WrittenFile merge(MergeTask task) {
-    return new FileMerger(locations, metadata, indexFiles, tableScanner).merge(task);
+    return new FileMerger(locations, metadata, indexFiles, postings, tableScanner).merge(task);
   }
 
   RowFinder rowFinder() {

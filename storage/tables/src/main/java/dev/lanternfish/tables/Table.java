@@ -8,6 +8,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.TextIndex;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -48,8 +49,9 @@ public final class Table {
   private final MetadataFiles files;
   private final FileNames names;
   private final TableMetadata metadata;
-  private final List<VectorIndex> indexes = new ArrayList<>();
+  private final List<TableIndex> indexes = new ArrayList<>();
   private final Map<Integer, String> codebooks = new TreeMap<>();
+  private final List<TextIndex> textIndexes = new ArrayList<>();
 
   Table(TableEntry entry, MetadataFiles files, FileNames names) {
     this(entry, files, names, null);
@@ -64,16 +66,19 @@ public final class Table {
     this.names = names;
     this.metadata = files.table(entry.metadataLocation());
     if (catalog != null) {
-      for (VectorIndex index : VectorIndex.inFolderOf(catalog, entry)) {
+      for (TableIndex index : TableIndex.inFolderOf(catalog, entry)) {
         if (index.tableId().equals(id())) {
           indexes.add(index);
           index.codebook(catalog).ifPresent(root -> codebooks.put(index.position(this), root));
+          if (index.language() != null) {
+            index.root(catalog).ifPresent(root -> textIndexes.add(index.asText(this, root)));
+          }
         }
       }
     }
   }
 
-  public List<VectorIndex> indexes() {
+  public List<TableIndex> indexes() {
     return List.copyOf(indexes);
   }
 
@@ -119,7 +124,9 @@ public final class Table {
   }
 
   public ScanSource.Table source() {
-    return schema().source(name().name(), entry.metadataLocation());
+    return schema()
+        .source(name().name(), entry.metadataLocation())
+        .withTextIndexes(List.copyOf(textIndexes));
   }
 
   public WriteTarget writeTarget() {

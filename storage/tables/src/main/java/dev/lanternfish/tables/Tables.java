@@ -168,7 +168,7 @@ public final class Tables {
 
   /** VACUUM replaces the codebooks in its snapshot, but another may be committed while it runs. */
   private boolean hasCodebookOfRemovedFiles(CatalogSnapshot swept, TableEntry table, long before) {
-    for (VectorIndex index : VectorIndex.inFolderOf(swept, table)) {
+    for (TableIndex index : TableIndex.inFolderOf(swept, table)) {
       if (index.codebook(swept).orElse(null) instanceof String root
           && FileNames.parse(root).orElseThrow().catalogVersion() < before
           && storage.indexFiles().provenance(root).orElse(null)

@@ -210,7 +210,7 @@ public final class Transaction implements AutoCloseable {
         catalog ->
             Retention.noteDrop(catalog, last)
                 .and(LoadRecord.drop(catalog, last.folder()))
-                .and(VectorIndex.dropAll(catalog, last, _ -> true))
+                .and(TableIndex.dropAll(catalog, last, _ -> true))
                 .delete(ListedColumns.key(last)));
     staged.record(name, changeOf(name).then(null, Reliance.ROWS, Set.of()));
   }

@@ -209,7 +209,7 @@ class DerivedFilesTest {
     List<String> before = derived();
     warehouse.commit(
         transaction -> {
-          VectorIndex index = transaction.table(T).orElseThrow().indexes().getFirst();
+          TableIndex index = transaction.table(T).orElseThrow().indexes().getFirst();
           Change pin = transaction.reads().pin("job");
           transaction.update(catalog -> pin.and(index.drop(catalog)));
         });

@@ -13,6 +13,7 @@ import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.exec.call.ClientDemand;
 import dev.lanternfish.exec.call.SearchOrder;
 import dev.lanternfish.expr.library.Distance;
+import dev.lanternfish.expr.library.SearchFunctions;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
@@ -262,7 +263,9 @@ final class ScheduledStatement {
                         : Stream.empty())
             .anyMatch(
                 value ->
-                    value instanceof Expr.Call call && call.function().equals(Distance.VIA_INDEX));
+                    value instanceof Expr.Call call
+                        && (call.function().equals(Distance.VIA_INDEX)
+                            || call.function().equals(SearchFunctions.BM25)));
     return indexed ? Split.joinAdjacent(splits) : splits;
   }
 

@@ -2,7 +2,6 @@ package dev.lanternfish.scheduler.task;
 
 import com.google.common.base.Suppliers;
 import dev.lanternfish.core.expr.Expr;
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.exec.stream.Transform;
 import dev.lanternfish.expr.library.Distance;
@@ -15,20 +14,16 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.SortKey;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.derived.IndexFiles;
-import dev.lanternfish.tables.iceberg.ChainedPageSource;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
-import it.unimi.dsi.fastutil.doubles.DoubleHeapPriorityQueue;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.roaringbitmap.RoaringBitmap;
 
 /**
@@ -38,21 +33,15 @@ import org.roaringbitmap.RoaringBitmap;
  * usual.
  */
 final class IndexedSearch {
-  private static final int GROWTH = 4;
-
   private final Storage storage;
-  private final TopKPath path;
   private final SortKey order;
   private final int count;
   private final boolean filtered;
-  private final double offset;
   private final String root;
   private final Supplier<Optional<Prepared>> prepared;
 
-  /** Scores as {@link Candidates} takes them, worst first. */
-  private final DoubleHeapPriorityQueue best = new DoubleHeapPriorityQueue();
-
-  private volatile double toBeat = Double.NEGATIVE_INFINITY;
+  /** As {@link Candidates} takes them. */
+  private final BestScores best;
 
   private record Prepared(Codebook codebook, Probe probe) {}
 
@@ -64,11 +53,10 @@ final class IndexedSearch {
       String root,
       Function<Codebook, Optional<Probe>> probe) {
     this.storage = storage;
-    this.path = path;
     this.filtered = filtered;
     this.order = path.top.keys().getFirst();
     this.count = path.top.count();
-    this.offset = offset;
+    best = new BestScores(path, key -> order.descending() ? key - offset : offset - key);
     this.root = root;
     prepared =
         Suppliers.memoize(
@@ -114,28 +102,12 @@ final class IndexedSearch {
   }
 
   void observe(Page output) {
-    if (output.getPositionCount() > 0) {
-      add(path.keysOf(output));
-    }
-  }
-
-  private synchronized void add(Block keys) {
-    for (int row = 0; row < keys.getPositionCount(); row++) {
-      if (Values.read(SqlType.DOUBLE, keys, row) instanceof Double key && Double.isFinite(key)) {
-        best.enqueue(order.descending() ? key - offset : offset - key);
-        if (best.size() > count) {
-          best.dequeueDouble();
-        }
-      }
-    }
-    if (best.size() == count) {
-      toBeat = best.firstDouble();
-    }
+    best.observe(output);
   }
 
   /** Gives what opens a split, as often as needed and always with the same rows. */
   Function<Scan, PageSource> opener(Split split) {
-    Supplier<Optional<Rounds>> rounds =
+    Supplier<Optional<SplitRounds>> rounds =
         Suppliers.memoize(
             () ->
                 prepared
@@ -147,24 +119,19 @@ final class IndexedSearch {
                             storage
                                 .indexFiles()
                                 .codes(root, search.codebook, split.file().uri())
-                                .map(codes -> new Rounds(search.probe, codes, split))));
+                                .map(codes -> new Rounds(search.probe, codes, split))
+                                .map(next -> new SplitRounds(storage, split, next::choose))));
     return scan ->
-        rounds.get().orElse(null) instanceof Rounds chosen
-            ? new ChainedPageSource(
-                IntStream.iterate(0, round -> round + 1)
-                    .mapToObj(chosen::get)
-                    .takeWhile(rows -> !rows.isEmpty())
-                    .map(rows -> storage.openAt(scan, split, rows))
-                    .iterator())
+        rounds.get().orElse(null) instanceof SplitRounds chosen
+            ? chosen.open(scan)
             : storage.open(scan, split);
   }
 
-  /** The positions that one split reads in each round. A round is chosen once the last is read. */
+  /** The positions that one split reads in each round. */
   private final class Rounds {
     private final Codes codes;
     private final Candidates candidates;
     private final RoaringBitmap inSplit;
-    private final List<RoaringBitmap> chosen = new ArrayList<>();
     private int size = count;
     private boolean ended;
 
@@ -174,18 +141,15 @@ final class IndexedSearch {
       candidates = new Candidates(probe, codes, filtered || !split.deletes().isEmpty());
     }
 
-    RoaringBitmap get(int round) {
-      if (round == chosen.size()) {
-        chosen.add(ended ? new RoaringBitmap() : choose());
+    RoaringBitmap choose() {
+      if (ended) {
+        return new RoaringBitmap();
       }
-      return chosen.get(round);
-    }
-
-    private RoaringBitmap choose() {
+      double toBeat = best.toBeat();
       int[] taken = new int[size];
       int found = candidates.take(taken, size, toBeat, inSplit::contains);
       if (found > 0) {
-        size = Math.min(size * GROWTH, inSplit.getCardinality());
+        size = Math.min(size * SplitRounds.GROWTH, inSplit.getCardinality());
         return RoaringBitmap.bitmapOfUnordered(Arrays.copyOf(taken, found));
       }
       ended = true;

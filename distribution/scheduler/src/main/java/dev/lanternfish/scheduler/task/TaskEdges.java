@@ -125,22 +125,32 @@ final class TaskEdges implements OperatorPlanner {
             .filter(consumer -> mayNarrow && consumer.inputs().equals(List.of(node)))
             .flatMap(consumer -> BestSoFar.of(consumer, transform).stream())
             .toList();
-    Optional<IndexedSearch> search =
+    Optional<TopKPath> topK =
         spec.fragment()
             .root()
             .descendants()
             .filter(_ -> mayNarrow)
             .flatMap(
                 consumer -> TopKPath.between(node, consumer, planner.task().statement()).stream())
-            .findFirst()
-            .flatMap(path -> IndexedSearch.of(path, transform, storage));
+            .findFirst();
+    Optional<IndexedSearch> search =
+        topK.flatMap(path -> IndexedSearch.of(path, transform, storage));
+    // A scan follows one kind of index.
+    Optional<WordSearch> words =
+        search.isPresent() || EarlierRowKeys.areWanted(spec.fragment(), node)
+            ? Optional.empty()
+            : WordSearch.of(storage, scan, transform, topK, !filters.isEmpty());
     return read(
         drivers,
         spec.size().readerBytes(),
         () -> turn.thenCompose(_ -> narrowed.get()).thenCompose(_ -> splits.get()),
         split -> {
           Function<Scan, PageSource> stored = some -> storage.open(some, split);
-          Function<Scan, PageSource> open = search.map(index -> index.opener(split)).orElse(stored);
+          Function<Scan, PageSource> open =
+              search
+                  .map(index -> index.opener(split))
+                  .or(() -> words.map(index -> index.opener(split, stored)))
+                  .orElse(stored);
           for (BestSoFar column : best) {
             open = column.narrow(open, stored);
           }
@@ -149,9 +159,10 @@ final class TaskEdges implements OperatorPlanner {
         page -> {
           best.forEach(column -> column.observe(page));
           search.ifPresent(index -> index.observe(page));
+          words.ifPresent(index -> index.observe(page));
         },
         filters,
-        transform,
+        words.map(index -> index.filter().transform).orElse(transform),
         node,
         scanned);
   }

@@ -2,6 +2,7 @@ package dev.lanternfish.scheduler.task;
 
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.exec.stream.Transform;
 import dev.lanternfish.expr.PageProcessor;
 import dev.lanternfish.expr.library.Functions;
@@ -77,6 +78,21 @@ final class TopKPath {
       column = below.index();
     }
     return scan.projections().get(column);
+  }
+
+  /** The same key over the scan's own columns. Many steps can make it very large. */
+  Expr keyOverScan(Transform scan) {
+    Expr key = new Expr.ColumnRef(top.keys().getFirst().column(), SqlType.DOUBLE);
+    for (Transform step : steps.reversed()) {
+      key = inline(key, step);
+    }
+    return inline(key, scan);
+  }
+
+  private static Expr inline(Expr value, Transform below) {
+    return value instanceof Expr.ColumnRef column
+        ? below.projections().get(column.index())
+        : value.mapArguments(argument -> inline(argument, below));
   }
 
   /** That key for each row of a scanned page that reaches the top-k. Thread-safe. */

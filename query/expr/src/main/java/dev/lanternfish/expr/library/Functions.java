@@ -52,6 +52,8 @@ public final class Functions {
           "sample_rate",
           "sample_stream",
           "sample_takes",
+          "search_bm25",
+          "search_counts",
           "session_value",
           "share_interval",
           "sort_ties",

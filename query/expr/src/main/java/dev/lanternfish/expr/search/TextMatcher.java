@@ -16,6 +16,7 @@ public final class TextMatcher {
   private final Words words;
   private final UnaryOperator<String> stemmer;
   private final IntList[] positions;
+  private final List<Integer> scoredTerms;
 
   /** Most words start with a letter that no term starts with, and need no stem. */
   private final Int2ObjectMap<IntList> termsByInitial = new Int2ObjectOpenHashMap<>();
@@ -33,6 +34,7 @@ public final class TextMatcher {
     this.query = query;
     this.words = words;
     stemmer = query.language().newStemmer();
+    scoredTerms = query.scoredTerms();
     positions = new IntList[query.terms().size()];
     for (int term = 0; term < positions.length; term++) {
       positions[term] = new IntArrayList();
@@ -77,12 +79,21 @@ public final class TextMatcher {
     return phrase.occursAt(nth -> positions[phrase.terms().get(nth)]) != phrase.excluded();
   }
 
-  /** In words. */
-  public int length() {
-    return words.count();
+  public double score(Bm25 formula) {
+    double damping = formula.damping(words.count());
+    double score = 0;
+    for (int i = 0; i < scoredTerms.size(); i++) {
+      score += formula.part(i, positions[scoredTerms.get(i)].size(), damping);
+    }
+    return score;
   }
 
-  public int frequency(int term) {
-    return positions[term].size();
+  public TextCounts counts() {
+    var counts = new TextCounts(scoredTerms.size());
+    counts.addTexts(1, words.count());
+    for (int i = 0; i < scoredTerms.size(); i++) {
+      counts.addHaving(i, positions[scoredTerms.get(i)].isEmpty() ? 0 : 1);
+    }
+    return counts;
   }
 }

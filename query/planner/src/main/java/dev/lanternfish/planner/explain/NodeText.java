@@ -3,6 +3,7 @@ package dev.lanternfish.planner.explain;
 import static java.util.stream.Collectors.joining;
 
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.expr.library.SearchFunctions;
 import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.AggregateCall;
 import dev.lanternfish.plan.Ask;
@@ -29,6 +30,7 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.Sort;
 import dev.lanternfish.plan.SumUpPartners;
 import dev.lanternfish.plan.TableWrite;
+import dev.lanternfish.plan.TextIndex;
 import dev.lanternfish.plan.TopK;
 import dev.lanternfish.plan.TryCandidates;
 import dev.lanternfish.plan.TryPartners;
@@ -52,6 +54,29 @@ record NodeText(Annotations annotations, ZoneId zone) {
     return new ExprText(annotations.columnNames(node), zone);
   }
 
+  private static String indexesOf(Filter filter) {
+    return filter.input() instanceof Scan scan
+        ? indexesOf(filter.condition(), scan)
+            .distinct()
+            .map(", by index %s"::formatted)
+            .collect(joining())
+        : "";
+  }
+
+  private static Stream<String> indexesOf(Expr condition, Scan scan) {
+    if (condition instanceof Expr.Special(Expr.Form form, List<Expr> parts, _)
+        && (form == Expr.Form.AND
+            || (form == Expr.Form.OR
+                && parts.stream()
+                    .allMatch(
+                        part ->
+                            TextIndex.usedBy(part, SearchFunctions.SEARCH, scan).isPresent())))) {
+      return parts.stream().flatMap(part -> indexesOf(part, scan));
+    }
+    return TextIndex.usedBy(condition, SearchFunctions.SEARCH, scan).stream()
+        .map(use -> use.index().name());
+  }
+
   /** The node's heading, and then any lines of detail. */
   List<String> lines(PlanNode node) {
     ExprText in = over(node.inputs().isEmpty() ? node : node.inputs().getFirst());
@@ -62,7 +87,7 @@ record NodeText(Annotations annotations, ZoneId zone) {
           List.of("Scan " + scan.source().name() + " (" + String.join(", ", out) + ")");
       case ValueRows _ -> List.of("Values (" + String.join(", ", out) + ")");
       case Filter filter when filter.isBarrier() -> List.of("Barrier");
-      case Filter filter -> List.of("Filter " + in.of(filter.condition()));
+      case Filter filter -> List.of("Filter " + in.of(filter.condition()) + indexesOf(filter));
       case Project project ->
           List.of(
               "Project "

@@ -26,13 +26,16 @@ import java.util.stream.Stream;
 public record IndexMarks(
     Function<StoredColumn, Optional<String>> codebooks, double recall, Consumer<String> used) {
   static boolean measures(Rel rel) {
+    return allTerms(rel).anyMatch(term -> Terms.anyPart(term, IndexMarks::isMeasure));
+  }
+
+  static Stream<Term> allTerms(Rel rel) {
     return allNodes(rel)
         .flatMap(
             node ->
                 Stream.concat(
                     Rels.terms(node).stream(),
-                    Rels.subqueries(node).stream().map(Term.Subquery::value)))
-        .anyMatch(term -> Terms.anyPart(term, IndexMarks::isMeasure));
+                    Rels.subqueries(node).stream().map(Term.Subquery::value)));
   }
 
   static Stream<Rel> allNodes(Rel rel) {

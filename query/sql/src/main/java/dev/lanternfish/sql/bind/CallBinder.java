@@ -58,6 +58,8 @@ final class CallBinder {
           List.of("text", "tokens", "overlap"),
           "search",
           List.of("text", "query", "language"),
+          "search_score",
+          List.of("text", "query", "language"),
           "jsonb_set",
           List.of("jsonb_in", "path", "replacement", "create_if_missing"),
           "jsonb_insert",

@@ -9,7 +9,7 @@ import java.util.List;
 /** Calls that search by words. A bad constant fails them before any row is read. */
 record SearchBinder(Typing typing) {
   static boolean isSearch(String name) {
-    return name.equals(SearchFunctions.SEARCH);
+    return name.equals(SearchFunctions.SEARCH) || name.equals(SearchFunctions.SCORE);
   }
 
   Term bind(String name, List<Term> given) {

@@ -178,16 +178,18 @@ final class SchemaParser {
     tokens.expect("on");
     tokens.accept("only");
     QualifiedName table = tokens.qualifiedName();
-    if (!tokens.accept("using", "ivf")) {
-      throw SqlException.unsupported("CREATE INDEX without USING ivf");
+    boolean ofWords = tokens.accept("using", "text");
+    if (!ofWords && !tokens.accept("using", "ivf")) {
+      throw SqlException.unsupported("CREATE INDEX without USING ivf or USING text");
     }
     tokens.expect("(");
     String column = tokens.at("(") ? null : tokens.name();
     if (column == null || !tokens.accept(")")) {
       throw SqlException.unsupported("an index on anything but one plain column");
     }
+    Map<String, String> textOptions = ofWords ? OptionParser.optionalWith(tokens) : null;
     tokens.refuseAny(Set.of("include", "nulls", "with", "tablespace", "where"), "CREATE INDEX ...");
-    return new SchemaStatement.CreateIndex(name, ifNotExists, table, column);
+    return new SchemaStatement.CreateIndex(name, ifNotExists, table, column, textOptions);
   }
 
   private Statement compact() {

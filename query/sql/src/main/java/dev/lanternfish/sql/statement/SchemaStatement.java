@@ -57,8 +57,17 @@ public sealed interface SchemaStatement extends Statement {
       RelationKind kind, QualifiedName name, boolean ifExists, List<Alteration> alterations)
       implements SchemaStatement {}
 
-  /** {@code CREATE INDEX ... USING ivf}. Without a name, it is named after its table and column. */
-  record CreateIndex(@Nullable String name, boolean ifNotExists, QualifiedName table, String column)
+  /**
+   * Without a name, an index is named after its table and column.
+   *
+   * @param textOptions those of {@code USING text}, or null for {@code USING ivf}
+   */
+  record CreateIndex(
+      @Nullable String name,
+      boolean ifNotExists,
+      QualifiedName table,
+      String column,
+      @Nullable Map<String, String> textOptions)
       implements SchemaStatement {}
 
   record DropIndexes(List<QualifiedName> names, boolean ifExists) implements SchemaStatement {}

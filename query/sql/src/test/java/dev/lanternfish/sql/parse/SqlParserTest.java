@@ -97,7 +97,7 @@ class SqlParserTest {
           SELECT 'a | 42601 | unterminated quoted string
           CREATE USER ana PASWORD 'secret' | 42601 | syntax error at or near "PASWORD"
           CREATE USER ana 'secret' | 42601 | syntax error at or near "'...'"
-          CREATE INDEX ON t (a) | 0A000 | CREATE INDEX without USING ivf is not supported
+          CREATE INDEX ON t (a) | 0A000 | CREATE INDEX without USING ivf or USING text is not supported
           CREATE TABLE t (a int PRIMARY KEY) | 0A000 | a constraint other than NOT NULL is not supported
           INSERT INTO t VALUES (1) ON CONFLICT DO NOTHING | 0A000 | ON CONFLICT is not supported
           """)

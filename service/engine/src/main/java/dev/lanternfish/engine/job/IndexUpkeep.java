@@ -2,13 +2,14 @@ package dev.lanternfish.engine.job;
 
 import com.google.common.base.Stopwatch;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.engine.coordination.IndexWorkers;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.IndexBuilder;
 import dev.lanternfish.tables.TableEntry;
+import dev.lanternfish.tables.TableIndex;
 import dev.lanternfish.tables.TableName;
 import dev.lanternfish.tables.Transaction;
-import dev.lanternfish.tables.VectorIndex;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
@@ -18,8 +19,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Does for vector indexes what writes do not: it learns codebooks as tables grow, and makes the
- * files that are missing. For the leader, on one thread.
+ * Does for indexes what writes do not: it learns codebooks as tables grow, and makes the files that
+ * are missing. For the leader, on one thread.
  */
 public final class IndexUpkeep {
   private static final Logger LOG = LoggerFactory.getLogger(IndexUpkeep.class);
@@ -51,7 +52,7 @@ public final class IndexUpkeep {
   public void runRound() {
     CatalogSnapshot catalog = services.catalog().cached();
     Set<TableName> tables =
-        VectorIndex.all(catalog).stream()
+        TableIndex.all(catalog).stream()
             .map(index -> index.table(catalog))
             .collect(Collectors.toSet());
     looks.keySet().retainAll(tables);
@@ -69,7 +70,9 @@ public final class IndexUpkeep {
   private void keepUp(TableName table) {
     try (Transaction transaction = services.tables().begin()) {
       if (transaction.contains(table)
-          && new IndexBuilder(services.storage(), transaction, table, THREADS, () -> {}).keepUp()) {
+          && new IndexBuilder(services.storage(), transaction, table, THREADS, () -> {})
+              .sharingOut(tasks -> new IndexWorkers(services.workers()).run(tasks, () -> {}))
+              .keepUp()) {
         transaction.commit();
       }
     } catch (SqlException e) {

@@ -89,13 +89,14 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
   PlannedQuery planWith(
       @Nullable EarlierKeys keys, Query query, @Nullable WriteTarget target, long rowLimit) {
     long smallRows = Long.parseLong(scope.caller().settings().get(Setting.SMALL_TABLE_ROWS));
+    Query resolved = new SearchScores(scope).resolve(query);
     try (var _ = scope.tracked().cancellation()) {
       return scope
           .services()
           .planner()
           .withSmallTables(smallRows)
           .withEarlierKeys(keys)
-          .plan(query, scope.context(), target, rowLimit);
+          .plan(resolved, scope.context(), target, rowLimit);
     }
   }
 

@@ -15,7 +15,7 @@ import dev.lanternfish.planner.rewrite.MarkIndexedJoins;
 import dev.lanternfish.planner.rewrite.MarkIndexedSearches;
 import dev.lanternfish.planner.rewrite.SecretViews;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
-import dev.lanternfish.tables.VectorIndex;
+import dev.lanternfish.tables.TableIndex;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -80,7 +80,7 @@ record IndexStrategy(StatementScope scope, Subplans subplans, Consumer<String> r
                 Phase.PLACE_CALLS,
                 rel ->
                     new MarkIndexedJoins(marks, scope.services().planner().estimator()).apply(rel));
-    for (VectorIndex index : VectorIndex.all(catalog)) {
+    for (TableIndex index : TableIndex.all(catalog)) {
       if (index.codebook(catalog).filter(used::contains).isPresent()) {
         remarks.accept(
             "index \"%s\" may be used, so the result is approximate: with vector_recall = %s, some neighbours can be missing"
@@ -91,7 +91,7 @@ record IndexStrategy(StatementScope scope, Subplans subplans, Consumer<String> r
   }
 
   private static Optional<String> codebook(CatalogSnapshot catalog, StoredColumn column) {
-    return VectorIndex.on(catalog, column.source(), column.position())
+    return TableIndex.on(catalog, column.source(), column.position())
         .flatMap(index -> index.codebook(catalog));
   }
 

@@ -19,8 +19,8 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.FunctionName;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import dev.lanternfish.tables.TableIndex;
 import dev.lanternfish.tables.TableName;
-import dev.lanternfish.tables.VectorIndex;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Predicate;
@@ -181,11 +181,11 @@ public final class Names {
         .map(full -> scope.catalog().relation(full).orElseThrow(() -> builtIn(full.toString())));
   }
 
-  public Optional<VectorIndex> index(QualifiedName name) {
+  public Optional<TableIndex> index(QualifiedName name) {
     return schemasOf(Use.RELATION, name).stream()
         .flatMap(
             schema ->
-                VectorIndex.named(
+                TableIndex.named(
                     scope.transaction().tableCatalog(), new TableName(schema, name.name()))
                     .stream())
         .findFirst();

@@ -11,6 +11,7 @@ import dev.lanternfish.engine.activity.UsageLedger;
 import dev.lanternfish.engine.audit.AuditLog;
 import dev.lanternfish.engine.coordination.Coordinators;
 import dev.lanternfish.engine.coordination.LostCommits;
+import dev.lanternfish.engine.coordination.WorkerCalls;
 import dev.lanternfish.planner.Planner;
 import dev.lanternfish.scheduler.StatementRunner;
 import dev.lanternfish.store.catalog.Catalog;
@@ -29,6 +30,7 @@ public record Services(
     StatementRunner runner,
     ModelCalls calls,
     Coordinators coordinators,
+    WorkerCalls workers,
     LostCommits lostCommits,
     StatementTracker tracker,
     AuditLog audit,

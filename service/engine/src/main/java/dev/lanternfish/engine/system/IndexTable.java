@@ -4,15 +4,15 @@ import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.tables.TableIndex;
 import dev.lanternfish.tables.TableName;
-import dev.lanternfish.tables.VectorIndex;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** system.indexes. A user sees those of the tables that they may read. */
 final class IndexTable {
-  private record Row(StatementScope scope, VectorIndex index, RelationEntry relation) {
+  private record Row(StatementScope scope, TableIndex index, RelationEntry relation) {
     @Nullable String column() {
       return scope
           .transaction()
@@ -44,7 +44,7 @@ final class IndexTable {
   private static List<Row> rows(StatementScope scope) {
     CatalogSnapshot catalog = scope.transaction().tableCatalog();
     List<Row> rows = new ArrayList<>();
-    for (VectorIndex index : VectorIndex.all(catalog)) {
+    for (TableIndex index : TableIndex.all(catalog)) {
       TableName table = index.table(catalog);
       scope
           .catalog()

@@ -74,6 +74,7 @@ class JobEndingsTest {
           null,
           null,
           null,
+          null,
           null);
 
   private ScriptedCoordinator.Plan plan;

@@ -360,11 +360,12 @@ final class Source {
       }
       parquet.verify(new ScanSource.File(uri, file.size(), 0), summed);
     } else if (file.isDerived()) {
-      byte[] whole = store.require(file.key(), () -> store.get(file.key()));
-      if (!DerivedFiles.isIntact(file.key(), whole)) {
+      long size = store.require(file.key(), () -> store.stat(file.key())).size();
+      var check = new DerivedFiles.Check(file.key(), size);
+      readAsItIs(store, file.key(), size, summed.andThen(check::add));
+      if (!check.isIntact()) {
         throw StoreException.damaged(uri, null);
       }
-      summed.accept(whole);
     } else {
       readAsItIs(store, file.key(), file.size(), summed);
     }

@@ -1,8 +1,6 @@
 package dev.lanternfish.tables.derived;
 
-import com.google.common.primitives.Bytes;
 import com.google.common.primitives.Ints;
-import dev.lanternfish.core.Crc32c;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -12,6 +10,7 @@ import java.util.Collection;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -71,15 +70,17 @@ public final class DerivedFiles {
   }
 
   /** Ends the file with a checksum, which also covers its key. */
-  static void write(ObjectStore store, String key, byte[] content) {
-    store.replace(
-        key, Bytes.concat(content, Ints.toByteArray(checksum(key, content, content.length))));
+  public static void write(ObjectStore store, String key, byte[] content) {
+    try (var file = new Output(store, key)) {
+      file.write(content);
+      file.finish();
+    }
   }
 
   /**
    * Empty if the file is missing or damaged. A damaged one is deleted, so that it is made again.
    */
-  static Optional<ByteBuffer> read(ObjectStore store, String key) {
+  public static Optional<ByteBuffer> read(ObjectStore store, String key) {
     byte[] file = rootOf(key).flatMap(_ -> store.get(key)).orElse(null);
     if (file == null) {
       return Optional.empty();
@@ -87,21 +88,82 @@ public final class DerivedFiles {
     if (isIntact(key, file)) {
       return Optional.of(ByteBuffer.wrap(file, 0, file.length - Integer.BYTES));
     }
+    discard(store, key);
+    return Optional.empty();
+  }
+
+  /** Deletes a damaged file. */
+  public static void discard(ObjectStore store, String key) {
     LOG.warn("The derived file {} is damaged, and will be made again", store.uri(key));
     try {
       store.delete(key);
     } catch (StoreException e) {
       LOG.warn("Left it for the next reader to delete: {}", e.getMessage());
     }
-    return Optional.empty();
+  }
+
+  /** Writes a file piece by piece, as {@link #write} would. Closing discards an unfinished one. */
+  public static final class Output implements AutoCloseable {
+    private final String key;
+    private final ObjectStore.Upload upload;
+    private final CRC32C crc = new CRC32C();
+    private long size;
+
+    public Output(ObjectStore store, String key) {
+      this.key = key;
+      upload = store.createOrReplace(key);
+    }
+
+    public void write(byte[] bytes) {
+      upload.write(bytes, 0, bytes.length);
+      crc.update(bytes);
+      size += bytes.length;
+    }
+
+    public long size() {
+      return size;
+    }
+
+    public void finish() {
+      write(Ints.toByteArray((int) crc.getValue() ^ key.hashCode()));
+      upload.finish();
+    }
+
+    @Override
+    public void close() {
+      upload.close();
+    }
+  }
+
+  /** Checks a file of a known size piece by piece. */
+  public static final class Check {
+    private final String key;
+    private final CRC32C crc = new CRC32C();
+    private long contentLeft;
+    private int ending;
+
+    public Check(String key, long size) {
+      this.key = key;
+      contentLeft = size - Integer.BYTES;
+    }
+
+    public void add(byte[] piece) {
+      int content = Math.clamp(contentLeft, 0, piece.length);
+      crc.update(piece, 0, content);
+      for (int i = content; i < piece.length; i++) {
+        ending = ending << Byte.SIZE | (piece[i] & 0xFF);
+      }
+      contentLeft -= content;
+    }
+
+    public boolean isIntact() {
+      return contentLeft == 0 && ending == ((int) crc.getValue() ^ key.hashCode());
+    }
   }
 
   public static boolean isIntact(String key, byte[] file) {
-    int length = file.length - Integer.BYTES;
-    return length >= 0 && ByteBuffer.wrap(file).getInt(length) == checksum(key, file, length);
-  }
-
-  private static int checksum(String key, byte[] content, int length) {
-    return Crc32c.of(content, 0, length) ^ key.hashCode();
+    var check = new Check(key, file.length);
+    check.add(file);
+    return check.isIntact();
   }
 }

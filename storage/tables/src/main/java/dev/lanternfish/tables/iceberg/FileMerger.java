@@ -3,23 +3,34 @@ package dev.lanternfish.tables.iceberg;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import dev.lanternfish.core.Json;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
+import dev.lanternfish.plan.TextIndex;
 import dev.lanternfish.tables.derived.IndexFiles;
 import dev.lanternfish.tables.io.Locations;
+import dev.lanternfish.tables.postings.IndexTask;
+import dev.lanternfish.tables.postings.PostingsFiles;
 import dev.lanternfish.tables.spi.PageSink;
 import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.spi.WrittenFile;
 import io.trino.spi.connector.SourcePage;
 import java.util.List;
 import java.util.stream.IntStream;
+import org.apache.iceberg.ContentFileParser;
 
 /**
  * Copies the rows of several data files into one, on the calling thread, and keeps their identity.
  */
 public record FileMerger(
-    Locations locations, MetadataFiles metadata, IndexFiles indexFiles, TableScanner scanner) {
+    Locations locations,
+    MetadataFiles metadata,
+    IndexFiles indexFiles,
+    PostingsFiles postings,
+    TableScanner scanner) {
   @SuppressWarnings("ThreadPriorityCheck")
   public WrittenFile merge(MergeTask task) {
     ScanSource.Table source = task.source();
@@ -41,6 +52,19 @@ public record FileMerger(
     }
 
     checkState(merged.rows() == task.rows(), "merged %s rows of %s", merged.rows(), task.rows());
+    source.textIndexes().forEach(index -> indexTexts(source, index, merged));
     return merged;
+  }
+
+  /** Before the commit, so that no search has to scan rows that were already indexed. */
+  private void indexTexts(ScanSource.Table source, TextIndex index, WrittenFile merged) {
+    if (merged.rows() >= IndexFiles.FEWEST_ROWS) {
+      var file =
+          ContentFileParser.fromJson(
+              Json.read(merged.description().getBytes(), JsonNode.class),
+              metadata.table(source.metadataLocation()).specsById());
+      new IndexTask(source, index, Split.whole(TableScanner.file(file), merged.rows()))
+          .run(scanner, postings);
+    }
   }
 }

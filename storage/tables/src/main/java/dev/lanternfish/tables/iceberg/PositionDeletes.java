@@ -21,6 +21,7 @@ import dev.lanternfish.tables.parquet.ParquetFiles;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.PageSource;
+import dev.lanternfish.tables.spi.Split;
 import io.airlift.slice.Slice;
 import io.airlift.slice.Slices;
 import io.trino.spi.Page;
@@ -93,6 +94,14 @@ public final class PositionDeletes {
       all.or(read(TableScanner.file(deletes), task.file().location()));
     }
     return all;
+  }
+
+  /** The same for a split's file. */
+  public RoaringBitmap of(Split split) {
+    return RoaringBitmap.or(
+        split.deletes().stream()
+            .map(deletes -> read(deletes.file(), split.file().uri()))
+            .iterator());
   }
 
   private RoaringBitmap load(ScanSource.File file, Slice dataFile) {

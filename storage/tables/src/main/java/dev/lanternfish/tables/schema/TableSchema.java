@@ -132,10 +132,7 @@ public record TableSchema(Schema iceberg, List<TableColumn> columns) {
         name,
         plainColumns(),
         metadataLocation,
-        iceberg.columns().stream().map(NestedField::fieldId).toList(),
-        null,
-        null,
-        false);
+        iceberg.columns().stream().map(NestedField::fieldId).toList());
   }
 
   /** The same for another engine's table, whose structs and name mapping may change unseen. */

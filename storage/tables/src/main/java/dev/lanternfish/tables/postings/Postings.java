@@ -1,0 +1,114 @@
+package dev.lanternfish.tables.postings;
+
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.nio.ByteBuffer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Where one term occurs in a segment. Each part is fetched only once it is needed.
+ *
+ * @param count how many rows have it
+ * @param bytes the size of its rows and positions
+ * @param skips after each {@link #SKIP_ROWS} rows, three integers: the last row, and the offsets in
+ *     the other two parts
+ * @param rows for each row, its distance from the last, and how often it has the term
+ * @param positions for each occurrence, its distance from the last in that row
+ */
+record Postings(
+    int count,
+    int bytes,
+    Supplier<byte[]> skips,
+    Supplier<byte[]> rows,
+    Supplier<byte[]> positions) {
+  static final int SKIP_ROWS = 128;
+  static final Postings NONE = new PostingsWriter().finish();
+
+  private static final int SKIP_BYTES = 3 * Integer.BYTES;
+
+  Cursor cursor() {
+    return new Cursor();
+  }
+
+  final class Cursor implements RowCursor {
+    private final ByteBuffer skipTable = ByteBuffer.wrap(skips.get());
+    private final Decoder rowReader = new Decoder(rows.get());
+    private final IntArrayList inRow = new IntArrayList();
+    private @Nullable Decoder positionReader;
+    private int passed;
+    private int row = -1;
+    private int frequency;
+
+    /** The last row before the next skip. */
+    private int skipRow = rowBefore(0);
+
+    private int nextSkip;
+
+    /** Where the positions go on after a skip, until they are read. */
+    private int positionOffset;
+
+    private int unreadPositions;
+
+    @Override
+    public int advance(int target) {
+      if (target > skipRow) {
+        skip(target);
+      }
+      while (row < target) {
+        if (passed == count) {
+          row = END;
+          break;
+        }
+        long code = rowReader.number();
+        row += (int) (code >>> 1);
+        frequency = (code & 1) == 0 ? 1 : rowReader.integer();
+        unreadPositions += frequency;
+        passed++;
+      }
+      return row;
+    }
+
+    private int rowBefore(int skip) {
+      return skip * SKIP_BYTES < skipTable.limit() ? skipTable.getInt(skip * SKIP_BYTES) : END;
+    }
+
+    private void skip(int target) {
+      while (target > skipRow) {
+        skipRow = rowBefore(++nextSkip);
+      }
+      if (nextSkip * SKIP_ROWS > passed) {
+        int entry = (nextSkip - 1) * SKIP_BYTES;
+        passed = nextSkip * SKIP_ROWS;
+        row = skipTable.getInt(entry);
+        rowReader.seek(skipTable.getInt(entry + Integer.BYTES));
+        positionOffset = skipTable.getInt(entry + 2 * Integer.BYTES);
+        unreadPositions = 0;
+      }
+    }
+
+    int frequency() {
+      return frequency;
+    }
+
+    /** Those in the current row. The list is used again for the next. */
+    IntList positionsInRow() {
+      if (unreadPositions > 0) {
+        positionReader = positionReader == null ? new Decoder(positions.get()) : positionReader;
+        if (positionOffset > 0) {
+          positionReader.seek(positionOffset);
+          positionOffset = 0;
+        }
+        for (; unreadPositions > frequency; unreadPositions--) {
+          var _ = positionReader.number();
+        }
+        inRow.clear();
+        for (int position = 0; unreadPositions > 0; unreadPositions--) {
+          position += positionReader.integer();
+          inRow.add(position);
+        }
+      }
+      return inRow;
+    }
+  }
+}

@@ -1,0 +1,167 @@
+package dev.lanternfish.tables.postings;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.google.common.base.Suppliers;
+import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.expr.search.TextQuery;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * The index of a run of a data file's rows, which it numbers from 0. Its dictionary is sorted, and
+ * cut into blocks whose first terms are held here. Thread-safe.
+ */
+final class Segment {
+  static final int INLINE = 0;
+  static final int APART = 1;
+
+  /** The prefixes of one query may list so many bytes of dictionary and postings, or it scans. */
+  private static final int PREFIX_BYTES = 2 << 20;
+
+  /** Its position in the data file. */
+  final int firstRow;
+
+  final int rows;
+
+  /** The rows that are not NULL. */
+  final long texts;
+
+  final long words;
+
+  private final Extent lengths;
+  private final List<byte[]> firstTerms = new ArrayList<>();
+  private final List<Extent> blocks = new ArrayList<>();
+  private final Source source;
+
+  /** Gives a segment its bytes, and remembers what it has worked out from them. */
+  interface Source {
+    byte[] read(Extent extent);
+
+    Postings merged(int firstRow, TextQuery.Term prefix, Supplier<Postings> merge);
+  }
+
+  Segment(int firstRow, Decoder directory, Source source) {
+    this.firstRow = firstRow;
+    this.source = source;
+    rows = directory.integer();
+    texts = directory.number();
+    words = directory.number();
+    lengths = Extent.decode(directory);
+    for (var list = new Decoder(directory.bytes()); list.hasMore(); ) {
+      firstTerms.add(list.bytes());
+      blocks.add(Extent.decode(list));
+    }
+  }
+
+  Lengths lengths() {
+    return new Lengths(source.read(lengths), rows);
+  }
+
+  /** Looks up a query's terms by their index, each at most once. For one thread. */
+  Function<Integer, Postings> postings(TextQuery query) {
+    long prefixes = query.terms().stream().filter(term -> term.prefix() != null).count();
+    List<Supplier<Postings>> found = new ArrayList<>();
+    for (TextQuery.Term term : query.terms()) {
+      found.add(
+          Suppliers.memoize(
+              () ->
+                  term.prefix() instanceof String prefix
+                      ? source.merged(
+                          firstRow, term, () -> merge(term.stem(), prefix, PREFIX_BYTES / prefixes))
+                      : find(term.stem())));
+    }
+    return term -> found.get(term).get();
+  }
+
+  private Postings find(String stem) {
+    byte[] wanted = stem.getBytes(UTF_8);
+    int block = blockOf(wanted);
+    if (block >= 0) {
+      for (var in = new Decoder(source.read(blocks.get(block))); in.hasMore(); in.skipBytes()) {
+        int order = Arrays.compareUnsigned(in.bytes(), wanted);
+        if (order >= 0) {
+          return order == 0 ? entry(in) : Postings.NONE;
+        }
+      }
+    }
+    return Postings.NONE;
+  }
+
+  /** The last block that starts at or before a term, or -1. */
+  private int blockOf(byte[] term) {
+    int found = Collections.binarySearch(firstTerms, term, Arrays::compareUnsigned);
+    return found >= 0 ? found : -found - 2;
+  }
+
+  private Postings entry(Decoder block) {
+    var in = new Decoder(block.bytes());
+    return new Postings(in.integer(), in.integer(), part(in), part(in), part(in));
+  }
+
+  private Supplier<byte[]> part(Decoder in) {
+    if (in.integer() == INLINE) {
+      return Suppliers.ofInstance(in.bytes());
+    }
+    Extent extent = Extent.decode(in);
+    return Suppliers.memoize(() -> source.read(extent));
+  }
+
+  /** Makes the words that a prefix stands for into one term. */
+  private Postings merge(String stem, String prefix, long mostBytes) {
+    List<Postings> all = withPrefix(prefix.getBytes(UTF_8), mostBytes);
+    if (!stem.startsWith(prefix)) {
+      all.add(find(stem));
+    }
+    if (all.size() > 1 && all.stream().mapToLong(Postings::bytes).sum() > mostBytes) {
+      throw new Unusable();
+    }
+    if (all.size() == 1) {
+      return all.getFirst();
+    }
+    var places = new LongArrayList();
+    for (Postings each : all) {
+      CancellationCheck.spend((long) each.bytes() * Long.BYTES);
+      Postings.Cursor cursor = each.cursor();
+      for (int row = cursor.advance(0); row != RowCursor.END; row = cursor.advance(row + 1)) {
+        for (int position : cursor.positionsInRow()) {
+          places.add((long) row << Integer.SIZE | position);
+        }
+      }
+    }
+    places.unstableSort(null);
+    var merged = new PostingsWriter();
+    places.forEach(
+        place -> {
+          var _ = merged.add((int) (place >>> Integer.SIZE), (int) place);
+        });
+    return merged.finish();
+  }
+
+  private List<Postings> withPrefix(byte[] prefix, long mostBytes) {
+    // No UTF-8 has this byte, so every word with the prefix sorts before it.
+    byte[] beyond = Arrays.copyOf(prefix, prefix.length + 1);
+    beyond[prefix.length] = (byte) 0xFF;
+    List<Extent> listed = blocks.subList(Math.max(0, blockOf(prefix)), blockOf(beyond) + 1);
+    if (listed.stream().skip(2).mapToLong(Extent::rawLength).sum() > mostBytes) {
+      throw new Unusable();
+    }
+    List<Postings> found = new ArrayList<>();
+    for (Extent block : listed) {
+      for (var in = new Decoder(source.read(block)); in.hasMore(); ) {
+        byte[] term = in.bytes();
+        if (Arrays.compareUnsigned(term, prefix) >= 0 && Arrays.compareUnsigned(term, beyond) < 0) {
+          found.add(entry(in));
+        } else {
+          in.skipBytes();
+        }
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,191 @@
+package dev.lanternfish.tables.postings;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.core.type.Values;
+import dev.lanternfish.expr.search.Bm25;
+import dev.lanternfish.expr.search.Language;
+import dev.lanternfish.expr.search.TextCounts;
+import dev.lanternfish.expr.search.TextMatcher;
+import dev.lanternfish.expr.search.TextQuery;
+import dev.lanternfish.store.DirectoryStore;
+import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.tables.derived.DerivedFiles;
+import dev.lanternfish.tables.spi.PageSource;
+import io.trino.spi.Page;
+import io.trino.spi.connector.SourcePage;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.UUID;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.roaringbitmap.RoaringBitmap;
+
+/** A data file's text index, against a scan of its texts. */
+class PostingsFilesTest {
+  private static final String ROOT = "tables/ab/derived/1-" + new UUID(1, 2);
+  private static final String KEY = DerivedFiles.companion(ROOT, "data");
+  private static final List<String> ENDINGS = List.of("", "", "", "s", "ing", "y", "é", "’s");
+
+  @TempDir Path directory;
+  private final Random random = new Random(Long.getLong("seed", 1));
+  private ObjectStore store;
+
+  @BeforeEach
+  void open() {
+    store = new DirectoryStore(directory);
+  }
+
+  /** A word's chance falls with its rank, as in Zipf's law. */
+  private String word() {
+    return "wa"
+        + Integer.toString((int) Math.pow(20_000, Math.pow(random.nextDouble(), 1.5)), 36)
+        + ENDINGS.get(random.nextInt(ENDINGS.size()));
+  }
+
+  private String words(int count) {
+    return Stream.generate(this::word).limit(count).collect(joining(" "));
+  }
+
+  private List<@Nullable String> texts(int rows) {
+    List<@Nullable String> texts = new ArrayList<>();
+    while (texts.size() < rows) {
+      texts.add(
+          random.nextInt(20) == 0
+              ? null
+              : words(random.nextInt(random.nextInt(200) == 0 ? 400 : 20)));
+    }
+    return texts;
+  }
+
+  private String query() {
+    return Stream.generate(
+            () ->
+                List.of("", "", "", "-", "OR ", "OR -").get(random.nextInt(6))
+                    + (random.nextInt(3) == 0 ? '"' + words(1 + random.nextInt(3)) + '"' : word())
+                    + (random.nextInt(6) == 0 ? "*" : ""))
+        .limit(random.nextInt(5))
+        .collect(joining(" "));
+  }
+
+  private void write(List<@Nullable String> texts, Language language, long segmentBytes) {
+    var pages = List.of(SourcePage.create(new Page(Values.block(SqlType.TEXT, texts)))).iterator();
+    new PostingsFiles(store, segmentBytes)
+        .write(
+            ROOT,
+            "data",
+            language,
+            new PageSource() {
+              @Override
+              public @Nullable SourcePage next() {
+                return pages.hasNext() ? pages.next() : null;
+              }
+
+              @Override
+              public void close() {}
+            });
+  }
+
+  @ParameterizedTest
+  @CsvSource({"SIMPLE, 1000000000, 25000", "ENGLISH, 700000, 8000", "ENGLISH, 1, 200"})
+  void itAnswersAsAScanDoes(Language language, long segmentBytes, int rows) {
+    List<@Nullable String> texts = texts(rows);
+    write(texts, language, segmentBytes);
+    var files = new PostingsFiles(store);
+    for (int i = 0; i < 60; i++) {
+      String written = query();
+      TextQuery query = TextQuery.parse(written, language.sqlName());
+      var matcher = new TextMatcher(query);
+      RoaringBitmap deleted = RoaringBitmap.bitmapOfUnordered(random.ints(i, 0, rows).toArray());
+      var matches = new RoaringBitmap();
+      var counts = new TextCounts(query.scoredTerms().size());
+      for (int row = 0; row < rows; row++) {
+        if (texts.get(row) instanceof String text) {
+          matcher.read(text);
+          matches.add(row, row + (matcher.matches() ? 1L : 0L));
+          counts.add(matcher.counts(), deleted.contains(row) ? 0 : 1);
+        }
+      }
+      int from = random.nextInt(rows / 2);
+      int to = from + random.nextInt(rows / 2) + 1;
+      assertThat(files.ask(ROOT, "data", search -> search.matches(query, from, to)))
+          .as(written)
+          .contains(matches.selectRange(from, to));
+      assertThat(files.ask(ROOT, "data", search -> search.count(query, deleted).toList()))
+          .as(written)
+          .contains(counts.toList());
+
+      Bm25 formula = counts.formula();
+      Function<IntStream, List<Double>> best =
+          some ->
+              some.mapToObj(
+                      row -> {
+                        matcher.read(texts.get(row) instanceof String text ? text : "");
+                        return matcher.score(formula);
+                      })
+                  .filter(score -> score > 0)
+                  .sorted(Comparator.reverseOrder())
+                  .limit(10)
+                  .toList();
+      var allowed = RoaringBitmap.andNot(RoaringBitmap.bitmapOfRange(from, to), deleted);
+      Ranking ranked =
+          files
+              .ask(ROOT, "data", search -> search.rank(query, formula, allowed, new Ranking(10, 0)))
+              .orElseThrow();
+      List<Double> expected = best.apply(allowed.stream());
+      assertThat(best.apply(ranked.rows().stream())).as(written).isEqualTo(expected);
+      assertThat(ranked.toBeat()).isEqualTo(expected.size() == 10 ? expected.getLast() : 0);
+    }
+  }
+
+  private Optional<RoaringBitmap> find(String query) {
+    return new PostingsFiles(store)
+        .ask(ROOT, "data", search -> search.matches(TextQuery.parse(query, "simple"), 0, 1 << 20));
+  }
+
+  @Test
+  void damageNeverGivesOtherRows() {
+    write(texts(3000), Language.SIMPLE, Long.MAX_VALUE);
+    byte[] whole = store.get(KEY).orElseThrow();
+    assertThat(DerivedFiles.isIntact(KEY, whole)).isTrue();
+    String query = "\"wa1 wa*\" OR -wa2";
+    RoaringBitmap expected = find(query).orElseThrow();
+    int noticed = 0;
+    for (int i = 0; i < 100; i++) {
+      byte[] damaged = i < 90 ? whole.clone() : Arrays.copyOf(whole, random.nextInt(whole.length));
+      if (i < 90) {
+        damaged[i < 40 ? whole.length - 1 - i : random.nextInt(whole.length)] ^= 4;
+      }
+      store.replace(KEY, damaged);
+      Optional<RoaringBitmap> found = find(query);
+      assertThat(found.orElse(expected)).isEqualTo(expected);
+      assertThat(store.stat(KEY).isPresent()).isEqualTo(found.isPresent());
+      noticed += found.isEmpty() ? 1 : 0;
+    }
+    assertThat(noticed).isGreaterThan(90);
+  }
+
+  @Test
+  void aPrefixOfTooManyWordsIsLeftToAScan() {
+    write(
+        IntStream.range(0, 200_000).<@Nullable String>mapToObj(row -> "order" + row).toList(),
+        Language.SIMPLE,
+        Long.MAX_VALUE);
+    assertThat(find("order*")).isEmpty();
+    assertThat(find("order19999*").orElseThrow().getCardinality()).isEqualTo(11);
+  }
+}
