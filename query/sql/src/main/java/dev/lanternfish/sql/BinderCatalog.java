@@ -35,6 +35,12 @@ public interface BinderCatalog {
   /** Fails with 42501 unless the user holds the privilege. */
   void checkPrivilege(Relation relation, Privilege privilege);
 
+  /** The same, but a grant on any column is enough. Each column that is used must be checked. */
+  default ColumnCheck checkByColumn(Relation relation, Privilege privilege) {
+    checkPrivilege(relation, privilege);
+    return ColumnCheck.NONE;
+  }
+
   /**
    * Empty if the command reaches all rows. Otherwise {@link #checkPrivilege} has allowed it only on
    * condition that these are applied.
@@ -52,8 +58,8 @@ public interface BinderCatalog {
   }
 
   /** As for SELECT, though it reads only the rows that the statement writes. */
-  default void checkReturning(Relation.Table table) {
-    checkPrivilege(table, Privilege.SELECT);
+  default ColumnCheck checkReturning(Relation.Table table) {
+    return checkByColumn(table, Privilege.SELECT);
   }
 
   /** Whether the statement's own user, and not a view's owner, may read all rows of a relation. */

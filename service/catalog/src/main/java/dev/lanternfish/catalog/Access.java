@@ -1,7 +1,10 @@
 package dev.lanternfish.catalog;
 
+import static java.util.Objects.requireNonNullElse;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.google.common.collect.Sets;
+import com.google.common.collect.Streams;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
@@ -9,6 +12,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +23,8 @@ import org.jspecify.annotations.Nullable;
 public record Access(
     String owner,
     Map<String, Set<Privilege>> grants,
-    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowSecurity policies) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable RowSecurity policies,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) ColumnGrants columns) {
   /** The role that every user belongs to. */
   public static final String PUBLIC = "public";
 
@@ -30,8 +35,13 @@ public record Access(
 
   public static final Set<Privilege> ON_FUNCTIONS = Sets.immutableEnumSet(Privilege.EXECUTE);
 
+  /** An entry that has no column grants is stored without them. */
+  public Access {
+    columns = requireNonNullElse(columns, ColumnGrants.NONE);
+  }
+
   public static Access ownedBy(String owner) {
-    return new Access(owner, Map.of(), null);
+    return new Access(owner, Map.of(), null, ColumnGrants.NONE);
   }
 
   public RowSecurity rowSecurity() {
@@ -39,24 +49,48 @@ public record Access(
   }
 
   public Access withRowSecurity(RowSecurity changed) {
-    return new Access(owner, grants, changed.equals(RowSecurity.NONE) ? null : changed);
+    return new Access(owner, grants, changed.equals(RowSecurity.NONE) ? null : changed, columns);
   }
 
   public Access withOwner(String newOwner) {
-    return new Access(newOwner, grants, policies).with(newOwner, Set.of());
+    return new Access(newOwner, grants, policies, columns).revokeAll(newOwner);
   }
 
   public Access grant(String role, Set<Privilege> privileges) {
     return role.equals(owner) ? this : with(role, Sets.union(of(role), privileges));
   }
 
+  /** As in PostgreSQL, it takes them from each column too. */
   public Access revoke(String role, Set<Privilege> privileges) {
-    return with(role, Sets.difference(of(role), privileges));
+    return with(role, Sets.difference(of(role), privileges))
+        .withColumns(columns.revokeOnAll(role, privileges));
+  }
+
+  public Access withColumns(ColumnGrants changed) {
+    return new Access(owner, grants, policies, changed);
+  }
+
+  /** With just the grants on one column. */
+  public Access onColumn(String column) {
+    return new Access(owner, columns.on(column), null, ColumnGrants.NONE);
+  }
+
+  /** Whether anything is granted. */
+  public boolean isShared() {
+    return !grants.isEmpty() || !columns.isEmpty();
+  }
+
+  /** The roles that may read at least one column. */
+  Stream<String> readers() {
+    return Streams.concat(
+        Stream.of(owner),
+        grants.keySet().stream().filter(role -> of(role).contains(Privilege.SELECT)),
+        columns.holders(Privilege.SELECT));
   }
 
   /** Without a role that no longer exists, so that a later one of its name gets nothing. */
   public Access without(String role, String heir) {
-    return (owner.equals(role) ? withOwner(heir) : this).with(role, Set.of());
+    return (owner.equals(role) ? withOwner(heir) : this).revokeAll(role);
   }
 
   public Set<Privilege> of(String role) {
@@ -71,7 +105,10 @@ public record Access(
   }
 
   public boolean mentions(String role) {
-    return owner.equals(role) || grants.containsKey(role) || rowSecurity().names(role);
+    return owner.equals(role)
+        || grants.containsKey(role)
+        || rowSecurity().names(role)
+        || columns.mention(role);
   }
 
   /** Each statement hashes its relations several times, and one can have thousands of grants. */
@@ -80,10 +117,19 @@ public record Access(
     return 31 * owner.hashCode() + grants.size();
   }
 
+  public Access revokeAll(String role) {
+    return revoke(role, EnumSet.allOf(Privilege.class));
+  }
+
   private Access with(String role, Set<Privilege> privileges) {
+    return new Access(owner, with(grants, role, privileges), policies, columns);
+  }
+
+  static Map<String, Set<Privilege>> with(
+      Map<String, Set<Privilege>> grants, String role, Set<Privilege> privileges) {
     Map<String, Set<Privilege>> changed = new TreeMap<>(grants);
     changed.put(role, new TreeSet<>(privileges));
     changed.values().removeIf(Set::isEmpty);
-    return new Access(owner, changed, policies);
+    return changed;
   }
 }

@@ -71,6 +71,13 @@ public record Principal(String name, long id, boolean administrator, Set<String>
   }
 
   /** As {@link #mayReadAll}, with the use of the table's schema. */
+  /**
+   * @param column as in {@link ColumnGrants}
+   */
+  public boolean may(Privilege privilege, Access access, String column) {
+    return may(privilege, access) || access.columns().allow(roles, privilege, column);
+  }
+
   public boolean mayRead(CatalogView catalog, TableName table) {
     return catalog
         .get(Keyspace.SCHEMAS, table.schema())

@@ -55,9 +55,14 @@ public sealed interface RequiredPrivilege {
     }
   }
 
-  /** To fill a table from others. One who may not share must not widen who can read the rows. */
-  record Copy(RelationEntry target, List<RequiredPrivilege> reads) implements RequiredPrivilege {
-    /** Empty if the statement, which has these needs, reads no location or other relation. */
+  /**
+   * To fill a table from others. One who may not share must not widen who can read the rows.
+   *
+   * @param own what is read of the target, which matters to the readers of only some columns
+   */
+  record Copy(RelationEntry target, List<RequiredPrivilege> reads, List<RequiredPrivilege> own)
+      implements RequiredPrivilege {
+    /** Empty if the statement, which has these needs, reads no location or relation. */
     public static Optional<RequiredPrivilege> into(
         RelationEntry target, Collection<RequiredPrivilege> needs) {
       List<RequiredPrivilege> reads =
@@ -71,7 +76,17 @@ public sealed interface RequiredPrivilege {
                               && on.relation().oid() != target.oid()))
               .flatMap(need -> Stream.concat(Stream.of(need), schemaOf(need).stream()))
               .toList();
-      return reads.isEmpty() ? Optional.empty() : Optional.of(new Copy(target, reads));
+      List<RequiredPrivilege> own =
+          needs.stream()
+              .filter(
+                  need ->
+                      need instanceof OnRelation on
+                          && on.privilege() == Privilege.SELECT
+                          && on.relation().oid() == target.oid())
+              .toList();
+      return reads.isEmpty() && own.isEmpty()
+          ? Optional.empty()
+          : Optional.of(new Copy(target, reads, own));
     }
 
     @Override
@@ -79,17 +94,20 @@ public sealed interface RequiredPrivilege {
       if (mayShare(catalog, user)) {
         return;
       }
-      Stream.concat(Stream.of(DroppedRelation.lastAccess(catalog, target)), lendingViews(catalog))
-          .flatMap(access -> access.withOwnersGrant(Access.ON_RELATIONS).entrySet().stream())
-          .filter(
-              grant ->
-                  grant.getValue().contains(Privilege.SELECT)
-                      && !mayReadAll(catalog, grant.getKey(), user))
+      Access access = DroppedRelation.lastAccess(catalog, target);
+      Stream.concat(
+              Stream.concat(Stream.of(access), lendingViews(catalog))
+                  .flatMap(Access::readers)
+                  .filter(role -> !meets(catalog, role, reads, user)),
+              access
+                  .columns()
+                  .holders(Privilege.SELECT)
+                  .filter(role -> !meets(catalog, role, own, user)))
           .forEach(
-              grant ->
+              role ->
                   user.requireAdministrator(
                       "fill %s with rows that its reader %s may not read, while users_may_share is off"
-                          .formatted(target.name(), grant.getKey())));
+                          .formatted(target.name(), role)));
     }
 
     private static Optional<RequiredPrivilege> schemaOf(RequiredPrivilege read) {
@@ -111,13 +129,15 @@ public sealed interface RequiredPrivilege {
     /** The same policy can show two users different rows. */
     private static RequiredPrivilege forAllRows(RequiredPrivilege read) {
       return switch (read) {
-        case OnRelation on -> new OnRelation(on.relation(), on.privilege());
+        case OnRelation on ->
+            new OnRelation(on.relation(), on.privilege(), AllowedRows.ALL, on.column());
         case InView in -> new InView(in.view(), forAllRows(in.need()));
         default -> read;
       };
     }
 
-    private boolean mayReadAll(CatalogView catalog, String role, Principal writer) {
+    private static boolean meets(
+        CatalogView catalog, String role, List<RequiredPrivilege> reads, Principal writer) {
       Principal reader = Principal.evenIfDropped(catalog, role);
       return reads.stream()
           .map(read -> role.equals(writer.name()) ? read : forAllRows(read))
@@ -140,12 +160,38 @@ public sealed interface RequiredPrivilege {
   }
 
   /**
+   * What SET ROLE needs of the user who logged in. Belonging to an administrator's role makes
+   * nobody an administrator, so it does not let them act as one either.
+   */
+  record ActsAs(String role) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      if (catalog
+          .get(Keyspace.ROLES, role)
+          .filter(to -> user.administrator() || (user.roles().contains(role) && !to.superuser()))
+          .isEmpty()) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + role + "\"");
+      }
+    }
+  }
+
+  /**
    * @param privilege null for ownership, as in the other records
    * @param rows those that the statement reaches. Only code that applies the policies may ask for
    *     less than all.
+   * @param column as in {@link ColumnGrants}, if a grant on that column is enough
    */
-  record OnRelation(RelationEntry relation, @Nullable Privilege privilege, AllowedRows rows)
+  record OnRelation(
+      RelationEntry relation,
+      @Nullable Privilege privilege,
+      AllowedRows rows,
+      @Nullable String column)
       implements RequiredPrivilege {
+    public OnRelation(RelationEntry relation, @Nullable Privilege privilege, AllowedRows rows) {
+      this(relation, privilege, rows, null);
+    }
+
     /** For all rows, so that a user under a policy does not meet it. */
     public OnRelation(RelationEntry relation, @Nullable Privilege privilege) {
       this(relation, privilege, AllowedRows.ALL);
@@ -154,6 +200,11 @@ public sealed interface RequiredPrivilege {
     /** For a statement that reaches none of the rows. */
     public static OnRelation grantAlone(RelationEntry relation, Privilege privilege) {
       return new OnRelation(relation, privilege, AllowedRows.NONE);
+    }
+
+    /** The same need, for just one column. */
+    public OnRelation onColumn(String key) {
+      return new OnRelation(relation, privilege, rows, key);
     }
 
     /** Whether the relation's rows pass through the statement. */
@@ -166,7 +217,9 @@ public sealed interface RequiredPrivilege {
     @Override
     public void check(CatalogView catalog, Principal user) {
       Access access = DroppedRelation.lastAccess(catalog, relation);
-      user.require(privilege, access, relation.kind(), relation.name());
+      if (column == null || privilege == null || !user.may(privilege, access, column)) {
+        user.require(privilege, access, relation.kind(), relation.name());
+      }
       if (privilege != null && !user.allowedRows(privilege, access).include(rows)) {
         throw new SqlException(
             SqlState.INSUFFICIENT_PRIVILEGE,

@@ -8,17 +8,20 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.EnumValues;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.ColumnCheck;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.StatementLimits;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +31,7 @@ final class Findings {
   private ScanSource.@Nullable Files load;
   private final Map<QualifiedName, List<Field>> relations = new LinkedHashMap<>();
   private final Set<Term> columnsRead = Sets.newIdentityHashSet();
+  private final Map<Term, Runnable> guards = new IdentityHashMap<>();
   private final Set<Term> wholeRows = Sets.newIdentityHashSet();
 
   private final TimeLiterals timeLiterals = new TimeLiterals();
@@ -174,7 +178,30 @@ final class Findings {
     return timeLiterals;
   }
 
+  /** Has each of a relation's columns checked when it is first read. */
+  void guard(List<? extends Term> columns, ColumnCheck check) {
+    for (int i = 0; i < columns.size(); i++) {
+      int position = i;
+      guards.put(columns.get(i), () -> check.require(position));
+    }
+  }
+
+  /** Checks those of a table's columns that have been read, and only if there are any. */
+  void checkRead(List<Term> columns, Supplier<ColumnCheck> check) {
+    int[] read =
+        IntStream.range(0, columns.size())
+            .filter(i -> columnsRead.contains(columns.get(i)))
+            .toArray();
+    if (read.length > 0) {
+      IntStream.of(read).forEach(check.get()::require);
+    }
+  }
+
   Term read(Field column) {
+    if (guards.get(column.value()) instanceof Runnable guard) {
+      guard.run();
+      guards.remove(column.value());
+    }
     columnsRead.add(column.value());
     return repeated(column.value());
   }

@@ -40,6 +40,7 @@ final class InsertBinder {
     } else {
       FileStars.requirePlaces(input.fields(), fillable, "this INSERT");
     }
+    target.checkWritten(Privilege.INSERT, target.inserted(filled, input.fields().size()));
     BoundStatement.Append append =
         append(
             target,

@@ -193,8 +193,8 @@ final class MergeBinder {
         subqueries.add(input -> assigned.over(input, applies));
       }
       case Change.InsertRow(List<String> names, List<Expression> values) -> {
-        target.check(Privilege.INSERT);
         List<ColumnDefinition> columns = target.inserted(names, values.size());
+        target.checkWritten(Privilege.INSERT, columns);
         Scope inValues = scope.in(Clause.VALUES);
         List<Term> row =
             target.row(

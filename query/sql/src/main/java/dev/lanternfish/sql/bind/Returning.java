@@ -40,9 +40,10 @@ record Returning(Rel rel, List<Term> row, List<Field> fields) {
     SelectList list = SelectList.of(change.returning(), scope);
     list.bindRest();
     reads.refuseInReturning(before, target);
-    if (stored.values().stream().anyMatch(scope.findings().columnsRead()::contains)) {
-      scope.environment().catalog().checkReturning(target.table());
-    }
+    scope
+        .findings()
+        .checkRead(
+            stored.values(), () -> scope.environment().catalog().checkReturning(target.table()));
     return new Returning(
         stored.rel(),
         stored.values(),

@@ -71,8 +71,6 @@ record StoredRows(
 
   /** Changing rows by what they hold would reveal it, so that takes the right to read them. */
   void checkReadable() {
-    if (areRead()) {
-      target.check(Privilege.SELECT);
-    }
+    target.environment().findings().checkRead(values, () -> target.check(Privilege.SELECT));
   }
 }

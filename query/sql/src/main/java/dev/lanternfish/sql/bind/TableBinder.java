@@ -12,6 +12,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.sql.BinderCatalog;
+import dev.lanternfish.sql.ColumnCheck;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.RowPolicies;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
@@ -45,7 +46,7 @@ final class TableBinder {
       return Source.of(common.get().computed(), table.name(), table.alias());
     }
     Relation relation = find(table.name(), environment);
-    environment.catalog().checkPrivilege(relation, Privilege.SELECT);
+    ColumnCheck columns = environment.catalog().checkByColumn(relation, Privilege.SELECT);
     if (table.asOf() instanceof Expression time) {
       relation = asOf(relation, time, scope);
     }
@@ -57,6 +58,13 @@ final class TableBinder {
           case Relation.Table stored -> scan(stored);
           case Relation.View view -> environment.findings().views().read(view, environment);
         };
+    if (!columns.equals(ColumnCheck.NONE) && table.asOf() == null) {
+      // Two columns of a view may be one term, so each gets a variable of its own.
+      all = relation instanceof Relation.View ? all.computed() : all;
+      environment
+          .findings()
+          .guard(all.rel() instanceof Rel.Scan scan ? scan.variables() : all.values(), columns);
+    }
     Output output = relation instanceof Relation.Table stored ? all.first(stored.named()) : all;
     Output row =
         relation instanceof Relation.Table stored && !stored.rowNames().isEmpty()

@@ -1,6 +1,7 @@
 package dev.lanternfish.sql.bind;
 
 import com.google.common.collect.Streams;
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.expr.type.CastContext;
@@ -8,6 +9,7 @@ import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.sql.ColumnCheck;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.RowPolicies;
 import dev.lanternfish.sql.parse.StatementParser;
@@ -16,6 +18,7 @@ import dev.lanternfish.sql.statement.ColumnDefinition;
 import dev.lanternfish.sql.syntax.Change;
 import dev.lanternfish.sql.syntax.Expression;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -34,8 +37,18 @@ record Target(Environment environment, Relation.Table table) {
         "changing view or system table \"" + relation.name().name() + "\"");
   }
 
-  void check(Privilege privilege) {
-    environment.catalog().checkPrivilege(table, privilege);
+  /** A grant on any column passes. See {@link #checkWritten}. */
+  @CanIgnoreReturnValue
+  ColumnCheck check(Privilege privilege) {
+    return environment.catalog().checkByColumn(table, privilege);
+  }
+
+  /** Requires the privilege on each column that the statement gives a value. */
+  void checkWritten(Privilege privilege, Collection<ColumnDefinition> written) {
+    ColumnCheck check = check(privilege);
+    if (!check.equals(ColumnCheck.NONE)) {
+      written.forEach(column -> check.require(columns().indexOf(column)));
+    }
   }
 
   Optional<RowPolicies> policies(Privilege command) {
@@ -166,6 +179,7 @@ record Target(Environment environment, Relation.Table table) {
             SqlState.SYNTAX_ERROR, "multiple assignments to same column \"" + column.name() + "\"");
       }
     }
+    checkWritten(Privilege.UPDATE, values.keySet());
     return new Assignments(values, subqueries.stream().map(Output::rel).toList());
   }
 

@@ -166,12 +166,13 @@ final class AccessParser {
           ? new AccessStatement.GrantRoles(roles, members)
           : new AccessStatement.RevokeRoles(roles, members);
     }
-    List<Privilege> named = privilegesOn();
+    List<Named> named = privilegesOn();
     Securable on = securable();
     Set<Privilege> privileges = checked(named, on);
+    Map<String, Set<Privilege>> columns = byColumn(named, on);
     return grant
-        ? new AccessStatement.Grant(privileges, on, grantees(true))
-        : new AccessStatement.Revoke(privileges, on, grantees(false));
+        ? new AccessStatement.Grant(privileges, columns, on, grantees(true))
+        : new AccessStatement.Revoke(privileges, columns, on, grantees(false));
   }
 
   private Statement defaultPrivileges() {
@@ -187,7 +188,11 @@ final class AccessParser {
       }
     }
     boolean grant = tokens.next().is("grant");
-    List<Privilege> named = privilegesOn();
+    List<Named> named = privilegesOn();
+    if (named.stream().anyMatch(each -> !each.columns().isEmpty())) {
+      throw new SqlException(
+          SqlState.INVALID_GRANT_OPERATION, "default privileges cannot be set for columns");
+    }
     tokens.refuseAny(
         Set.of("sequences", "functions", "routines", "types", "schemas"), "a default privilege on");
     tokens.expect("tables");
@@ -196,15 +201,45 @@ final class AccessParser {
         creators, schemas, grant, privileges, grantees(grant));
   }
 
-  /** Empty for ALL. */
-  private List<Privilege> privilegesOn() {
+  /**
+   * @param columns empty for the whole object
+   */
+  private record Named(Privilege privilege, List<String> columns) {}
+
+  /** Empty for ALL on the whole object. */
+  private List<Named> privilegesOn() {
     boolean all = tokens.accept("all", "privileges") || tokens.accept("all");
-    List<Privilege> named = all ? List.of() : tokens.list(this::privilege);
+    List<String> columns = all ? tokens.optionalNames() : List.of();
+    List<Named> named =
+        all
+            ? Privilege.ON_COLUMNS.stream()
+                .filter(_ -> !columns.isEmpty())
+                .map(privilege -> new Named(privilege, columns))
+                .toList()
+            : tokens.list(this::privilege);
     tokens.expect("on");
     return named;
   }
 
-  private static Set<Privilege> checked(List<Privilege> named, Securable on) {
+  private static Map<String, Set<Privilege>> byColumn(List<Named> named, Securable on) {
+    Map<String, Set<Privilege>> columns = new LinkedHashMap<>();
+    for (Named each : named) {
+      for (String column : each.columns()) {
+        if (!Privilege.ON_COLUMNS.contains(each.privilege())) {
+          throw new SqlException(
+              SqlState.INVALID_GRANT_OPERATION,
+              "invalid privilege type " + each.privilege() + " for column");
+        }
+        columns.computeIfAbsent(column, _ -> EnumSet.noneOf(Privilege.class)).add(each.privilege());
+      }
+    }
+    if (!columns.isEmpty() && !(on instanceof Securable.Tables)) {
+      throw SqlException.unsupported("a privilege on single columns of ALL TABLES");
+    }
+    return columns;
+  }
+
+  private static Set<Privilege> checked(List<Named> named, Securable on) {
     Set<Privilege> valid =
         switch (on) {
           case Securable.Tables _, Securable.AllTablesInSchemas _ ->
@@ -215,25 +250,27 @@ final class AccessParser {
               EnumSet.of(Privilege.USAGE);
           case Securable.Schemas _ -> EnumSet.of(Privilege.USAGE, Privilege.CREATE);
         };
-    for (Privilege privilege : named) {
+    Set<Privilege> whole = EnumSet.noneOf(Privilege.class);
+    for (Named each : named) {
+      Privilege privilege = each.privilege();
+      if (each.columns().isEmpty()) {
+        whole.add(privilege);
+      }
       if (!valid.contains(privilege)) {
         throw new SqlException(
             SqlState.INVALID_GRANT_OPERATION,
             "invalid privilege type " + privilege + " for this kind of object");
       }
     }
-    return named.isEmpty() ? valid : EnumSet.copyOf(named);
+    return named.isEmpty() ? valid : whole;
   }
 
-  private Privilege privilege() {
+  private Named privilege() {
     if (!tokens.peek().isIn(PRIVILEGE_WORDS) || tokens.at("all")) {
       throw tokens.syntaxError();
     }
     Privilege privilege = Privilege.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
-    if (tokens.at("(")) {
-      throw SqlException.unsupported("a privilege on single columns");
-    }
-    return privilege;
+    return new Named(privilege, tokens.optionalNames());
   }
 
   private Securable securable() {

@@ -33,7 +33,7 @@ final class SessionParser {
       return Optional.of(new SessionStatement.NothingToDo("DISCARD", List.of()));
     }
     if (tokens.accept("reset", "role") || tokens.accept("reset", "session", "authorization")) {
-      return Optional.of(new SessionStatement.NothingToDo("RESET", List.of()));
+      return Optional.of(new SessionStatement.ResetSetting("role"));
     }
     if (tokens.accept("reset")) {
       return Optional.of(new SessionStatement.ResetSetting(settingOrAll()));
@@ -71,10 +71,15 @@ final class SessionParser {
 
   private Statement set() {
     boolean local = !tokens.accept("session") && tokens.accept("local");
-    if (tokens.accept("role", "none") || tokens.accept("authorization", "default")) {
-      return new SessionStatement.NothingToDo("SET", List.of());
+    if (tokens.accept("authorization", "default")) {
+      return new SessionStatement.SetSetting("role", null, local);
     }
-    tokens.refuseAny(Set.of("role", "authorization", "constraints"), "SET");
+    tokens.refuseAny(Set.of("authorization", "constraints"), "SET");
+    if (tokens.accept("role")) {
+      boolean toDefault = tokens.acceptAny("to", "=") && tokens.accept("default");
+      return new SessionStatement.SetSetting(
+          "role", toDefault ? null : OptionParser.value(tokens), local);
+    }
     if (tokens.accept("time", "zone")) {
       tokens.refuseAny(Set.of("interval"), "SET TIME ZONE");
       String zone = tokens.acceptAny("local", "default") ? null : OptionParser.value(tokens);

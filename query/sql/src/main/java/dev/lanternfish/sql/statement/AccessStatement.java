@@ -1,5 +1,6 @@
 package dev.lanternfish.sql.statement;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +21,10 @@ public sealed interface AccessStatement extends Statement {
     TRUNCATE,
     USAGE,
     CREATE,
-    EXECUTE
+    EXECUTE;
+
+    /** Those that can be granted on single columns. */
+    public static final Set<Privilege> ON_COLUMNS = Sets.immutableEnumSet(SELECT, INSERT, UPDATE);
   }
 
   /** What privileges are granted on. */
@@ -52,11 +56,24 @@ public sealed interface AccessStatement extends Statement {
 
   record DropRoles(List<String> names, boolean ifExists) implements AccessStatement {}
 
-  /** ALL is already expanded. The grantee PUBLIC is "public". */
-  record Grant(Set<Privilege> privileges, Securable on, List<String> grantees)
+  /**
+   * ALL is already expanded. The grantee PUBLIC is "public".
+   *
+   * @param privileges those on the whole object
+   * @param columns by column, those on single columns
+   */
+  record Grant(
+      Set<Privilege> privileges,
+      Map<String, Set<Privilege>> columns,
+      Securable on,
+      List<String> grantees)
       implements AccessStatement {}
 
-  record Revoke(Set<Privilege> privileges, Securable on, List<String> grantees)
+  record Revoke(
+      Set<Privilege> privileges,
+      Map<String, Set<Privilege>> columns,
+      Securable on,
+      List<String> grantees)
       implements AccessStatement {}
 
   record GrantRoles(List<String> roles, List<String> members) implements AccessStatement {}

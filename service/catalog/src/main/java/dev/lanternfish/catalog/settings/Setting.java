@@ -119,7 +119,11 @@ public enum Setting {
   MAX_INDEX_KEYS("max_index_keys", "32", null),
   IN_HOT_STANDBY("in_hot_standby", "off", null),
   IS_SUPERUSER("is_superuser", "off", null),
-  SESSION_AUTHORIZATION("session_authorization", "", null);
+  SESSION_AUTHORIZATION("session_authorization", "", null),
+  /** Only SET ROLE changes it, since that checks the membership. */
+  ROLE("role", Setting.NO_ROLE, null);
+
+  public static final String NO_ROLE = "none";
 
   /** Those that a client is told about whenever they change. */
   public static final List<Setting> REPORTED =
@@ -195,6 +199,9 @@ public enum Setting {
 
   /** Returns the setting's parser. */
   public UnaryOperator<String> requireChangeable() {
+    if (this == ROLE) {
+      throw SqlException.unsupported("choosing a role other than with SET ROLE");
+    }
     if (parser == null) {
       throw new SqlException(
           SqlState.CANT_CHANGE_RUNTIME_PARAM, "parameter \"" + sqlName + "\" cannot be changed");

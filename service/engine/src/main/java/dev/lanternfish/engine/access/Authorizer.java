@@ -7,6 +7,7 @@ import dev.lanternfish.catalog.ResourceGroup;
 import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.query.ColumnPrivileges;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.sql.statement.AccessStatement;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
@@ -41,6 +42,10 @@ public final class Authorizer {
   }
 
   public static void authorize(StatementScope scope, Statement statement) {
+    if (statement instanceof SessionStatement.DeclareCursor
+        || !(statement instanceof SessionStatement || statement instanceof TransactionStatement)) {
+      scope.requireRole();
+    }
     new Authorizer(scope).needs(statement).toList().forEach(scope::require);
   }
 
@@ -50,12 +55,20 @@ public final class Authorizer {
       case SchemaStatement ddl -> schemaNeeds(ddl);
       case AccessStatement ddl -> accessNeeds(ddl);
       case ModelStatement _ -> administrator("define gateways and models");
+      case JobStatement.SubmitJob _, JobStatement.AlterJob _ when !isSelf(scope.role()) ->
+          throw new SqlException(
+              SqlState.FEATURE_NOT_SUPPORTED,
+              "a job runs as the user who logged in, so it cannot be defined under SET ROLE: use RESET ROLE first");
       // Whose job or statement it is gets checked in the step that acts on it.
       case JobStatement _, UtilityStatement.CancelQuery _ -> Stream.of();
       case UtilityStatement.Explain explain -> needs(explain.statement());
       case UtilityStatement.CopyFrom copy ->
           Stream.concat(
-              scope.names().find(copy.table()).stream().map(this::copyInto),
+              scope.names().find(copy.table()).stream()
+                  .flatMap(
+                      table ->
+                          new ColumnPrivileges(scope, table)
+                              .forEach(copyInto(table), copy.columns())),
               copy.path() == null ? Stream.of() : administrator("read server-side files"));
       case UtilityStatement.ForgetFiles _ -> administrator("forget loaded files");
       case UtilityStatement.CopyTo copy ->
@@ -63,7 +76,7 @@ public final class Authorizer {
     };
   }
 
-  private RequiredPrivilege copyInto(RelationEntry table) {
+  private RequiredPrivilege.OnRelation copyInto(RelationEntry table) {
     if (!scope.caller().principal().allowedRows(Privilege.INSERT, table.access()).all()) {
       throw new SqlException(
           SqlState.FEATURE_NOT_SUPPORTED,
@@ -130,8 +143,7 @@ public final class Authorizer {
   /** Another's view or function of that name is at stake only if it lies where the new one goes. */
   private Stream<RequiredPrivilege> replaced(QualifiedName written, boolean temporary) {
     QualifiedName name = scope.names().forCreation(written, temporary);
-    boolean shared =
-        scope.names().find(name).filter(view -> !view.access().grants().isEmpty()).isPresent();
+    boolean shared = scope.names().find(name).filter(view -> view.access().isShared()).isPresent();
     return shared ? sharing(ownerOf(name)) : ownerOf(name);
   }
 

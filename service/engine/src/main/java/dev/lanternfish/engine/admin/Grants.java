@@ -2,6 +2,7 @@ package dev.lanternfish.engine.admin;
 
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogEntry;
+import dev.lanternfish.catalog.ColumnGrants;
 import dev.lanternfish.catalog.DefaultPrivileges;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.LocationEntry;
@@ -11,6 +12,8 @@ import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.ddl.TableAlterations;
+import dev.lanternfish.engine.query.ColumnPrivileges;
 import dev.lanternfish.engine.query.OutsideTables;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.pgwire.Notice;
@@ -20,7 +23,9 @@ import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.statement.AccessStatement.Revoke;
 import dev.lanternfish.sql.statement.AccessStatement.Securable;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.UnaryOperator;
@@ -34,6 +39,12 @@ final class Grants {
   }
 
   void grant(Grant grant) {
+    changeColumns(
+        grant.on(),
+        grant.columns(),
+        grant.grantees(),
+        (on, role, privileges, column) ->
+            role.equals(on.owner()) ? on.columns() : on.columns().grant(role, privileges, column));
     if (grant.on() instanceof Securable.Tables tables) {
       for (QualifiedName name : tables.names()) {
         RelationEntry table = scope.names().require(name);
@@ -75,6 +86,49 @@ final class Grants {
 
   void revoke(Revoke revoke) {
     change(revoke.on(), revoke.grantees(), (on, role) -> on.revoke(role, revoke.privileges()));
+    changeColumns(
+        revoke.on(),
+        revoke.columns(),
+        revoke.grantees(),
+        (on, role, privileges, column) -> on.columns().revoke(role, privileges, column));
+  }
+
+  private interface ColumnChange {
+    ColumnGrants apply(Access on, String role, Set<Privilege> privileges, String column);
+  }
+
+  private void changeColumns(
+      Securable on, Map<String, Set<Privilege>> columns, List<String> roles, ColumnChange change) {
+    if (columns.isEmpty()) {
+      return;
+    }
+    for (QualifiedName name : ((Securable.Tables) on).names()) {
+      RelationEntry relation = scope.names().require(name);
+      Map<String, String> keys = new ColumnPrivileges(scope, relation).keysByName();
+      if (relation.body() instanceof RelationEntry.Stored) {
+        scope.transaction().changeTables().relyOnColumns(relation.tableName());
+      }
+      Map<String, Set<Privilege>> byKey = new HashMap<>();
+      columns.forEach(
+          (column, privileges) -> {
+            if (!keys.containsKey(column)) {
+              throw TableAlterations.missingColumn(column, relation.name());
+            }
+            byKey.put(keys.get(column), privileges);
+          });
+      changeRelation(
+          relation,
+          before -> {
+            Access access = before;
+            for (String role : roles) {
+              for (var each : byKey.entrySet()) {
+                access =
+                    access.withColumns(change.apply(access, role, each.getValue(), each.getKey()));
+              }
+            }
+            return access;
+          });
+    }
   }
 
   void alterDefaults(AccessStatement.AlterDefaultPrivileges alter) {

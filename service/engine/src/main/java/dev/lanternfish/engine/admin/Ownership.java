@@ -68,7 +68,7 @@ final class Ownership {
     schemas.forEach(schema -> new SchemaCommands(scope).dropSchema(schema, cascade));
     scope.change(
         catalog -> {
-          changeAll(catalog, access -> access.revoke(role, access.of(role)));
+          changeAll(catalog, access -> access.revokeAll(role));
           changeAll(
               catalog, access -> access.withRowSecurity(access.rowSecurity().withoutRole(role)));
           DefaultPrivileges.forgetRole(catalog, role);

@@ -13,6 +13,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.query.ColumnPrivileges;
 import dev.lanternfish.engine.query.ColumnRules;
 import dev.lanternfish.engine.query.OutsideTables;
 import dev.lanternfish.engine.query.Queries;
@@ -52,7 +53,7 @@ public final class TableAlterations {
     return find(table, name).orElseThrow(() -> missingColumn(name, table.name().name()));
   }
 
-  static SqlException missingColumn(String column, String relation) {
+  public static SqlException missingColumn(String column, String relation) {
     return new SqlException(
         SqlState.UNDEFINED_COLUMN,
         "column \"%s\" of relation \"%s\" does not exist".formatted(column, relation));
@@ -213,6 +214,7 @@ public final class TableAlterations {
     }
     String name = drop.name();
     int position = position(name);
+    new ColumnPrivileges(scope, relation).forget(List.of(columnId(name)));
     // Staged first, so that a concurrent change which has moved the column fails as a conflict.
     scope.transaction().changeTables().columnsOf(relation.tableName()).drop(name);
     if (drop.cascade()) {

@@ -9,6 +9,7 @@ import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.engine.query.ColumnPrivileges;
 import dev.lanternfish.engine.query.ColumnRules;
 import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.tables.Table;
@@ -16,6 +17,7 @@ import dev.lanternfish.tables.schema.TableColumn;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -59,11 +61,17 @@ public record ViewReplacement(StatementScope scope, RelationEntry old) {
     return Lists.transform(columns, Column::name);
   }
 
-  /** A column's rule follows it into another type. */
+  /** A column's rule and grants follow it into another type. */
   private void setColumns(List<Column> before, List<Column> after) {
     List<String> firstIds = ColumnRules.columnIds(scope, old);
     scope.transaction().changeTables().columnsOf(old.tableName()).replaceAll(TableColumn.of(after));
     List<String> ids = ColumnRules.columnIds(scope, old);
+    new ColumnPrivileges(scope, old)
+        .forget(
+            IntStream.range(0, before.size())
+                .filter(i -> !names(after).contains(before.get(i).name()))
+                .mapToObj(firstIds::get)
+                .toList());
     for (int i = 0; i < after.size(); i++) {
       int earlier = names(before).indexOf(after.get(i).name());
       String id = ids.get(i);

@@ -2,6 +2,7 @@ package dev.lanternfish.engine.query;
 
 import dev.lanternfish.catalog.AllowedRows;
 import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.ColumnGrants;
 import dev.lanternfish.catalog.ColumnRelease;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.DroppedRelation;
@@ -24,6 +25,7 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.rewrite.ViewCalls;
 import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.CatalogFunction;
+import dev.lanternfish.sql.ColumnCheck;
 import dev.lanternfish.sql.Relation;
 import dev.lanternfish.sql.RowPolicies;
 import dev.lanternfish.sql.UserFunction;
@@ -198,6 +200,11 @@ public final class StatementCatalog implements BinderCatalog {
     if (!allowedRows(entry, Privilege.SELECT).all()) {
       throw SqlException.unsupported("FOR SYSTEM_TIME AS OF under row-level security");
     }
+    var whole = new RequiredPrivilege.OnRelation(handedOn(entry), Privilege.SELECT);
+    if (!whole.isMet(scope.caller().definitions(), scope.holder())) {
+      throw SqlException.unsupported("FOR SYSTEM_TIME AS OF without SELECT on the whole table");
+    }
+    require(whole);
     Table past =
         scope
             .transaction()
@@ -325,21 +332,45 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public void checkPrivilege(Relation relation, Privilege privilege) {
+    var _ = check(relation, privilege, false);
+  }
+
+  @Override
+  public ColumnCheck checkByColumn(Relation relation, Privilege privilege) {
+    return check(relation, privilege, Privilege.ON_COLUMNS.contains(privilege));
+  }
+
+  private ColumnCheck check(Relation relation, Privilege privilege, boolean byColumn) {
     if (scope.system().table(relation.name()).isEmpty()) {
       RelationEntry entry = entry(relation.name());
       if (!entry.supports(privilege, scope.catalog())) {
         throw RelationEntry.readOnly(relation.name());
       }
-      requireThroughPolicies(entry, privilege);
+      ColumnCheck columns = requireOn(entry, privilege, byColumn);
       if (privilege != Privilege.SELECT) {
         entry.refuseIfMaterialized();
       }
       effects.use(entry, privilege);
-    } else if (privilege != Privilege.SELECT) {
-      throw Names.builtIn(relation.name().toString());
-    } else {
-      readBuiltIn(relation.name());
+      return columns;
     }
+    if (privilege != Privilege.SELECT) {
+      throw Names.builtIn(relation.name().toString());
+    }
+    readBuiltIn(relation.name());
+    return ColumnCheck.NONE;
+  }
+
+  private ColumnCheck requireOn(RelationEntry entry, Privilege privilege, boolean byColumn) {
+    var whole =
+        new RequiredPrivilege.OnRelation(handedOn(entry), privilege, allowedRows(entry, privilege));
+    var columns = new ColumnPrivileges(scope, entry);
+    if (!byColumn || !columns.exist()) {
+      require(whole);
+      return ColumnCheck.NONE;
+    }
+    require(whole.onColumn(ColumnGrants.ANY));
+    List<String> keys = columns.keys();
+    return at -> require(whole.onColumn(keys.get(at)));
   }
 
   /** A built-in table shows what the current user may see, whichever view it is in. */
@@ -358,14 +389,8 @@ public final class StatementCatalog implements BinderCatalog {
   }
 
   @Override
-  public void checkReturning(Relation.Table table) {
-    requireThroughPolicies(entry(table.name()), Privilege.SELECT);
-  }
-
-  private void requireThroughPolicies(RelationEntry entry, Privilege privilege) {
-    require(
-        new RequiredPrivilege.OnRelation(
-            handedOn(entry), privilege, allowedRows(entry, privilege)));
+  public ColumnCheck checkReturning(Relation.Table table) {
+    return requireOn(entry(table.name()), Privilege.SELECT, true);
   }
 
   /** The policies are those of whoever {@link #require} asks for the privilege. */
@@ -428,7 +453,9 @@ public final class StatementCatalog implements BinderCatalog {
       return;
     }
     scope.tracked().hideRows();
-    if (!ViewCalls.seeOnlyWhatIsShown(rows, this::isLocationOpenToUser)) {
+    if (!ViewCalls.seeOnlyWhatIsShown(
+        new ColumnPrivileges(scope, entry(view.name())).shownOf(rows),
+        this::isLocationOpenToUser)) {
       throw HiddenRows.refusalOf(view.name());
     }
   }

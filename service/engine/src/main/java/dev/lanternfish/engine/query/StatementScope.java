@@ -115,15 +115,27 @@ public record StatementScope(
    * runs, at each fetch, and at the commit if the statement writes.
    */
   public void require(RequiredPrivilege need) {
+    requireRole();
+    require(role(), need);
+  }
+
+  /** After SET ROLE, losing the membership stops a statement as losing a privilege does. */
+  public void requireRole() {
+    if (!role().equals(login())) {
+      require(login(), new RequiredPrivilege.ActsAs(role()));
+    }
+  }
+
+  private void require(String role, RequiredPrivilege need) {
     CatalogView definitions = caller.definitions();
-    Principal principal = caller.principal();
+    Principal principal = Principal.of(definitions, role);
     if (!need.isMet(definitions, principal)) {
       // For the record of the refusal.
       tracked.need(need);
       need.check(definitions, principal);
     }
-    transaction().need(role(), need);
-    requireWhileRunning(need);
+    transaction().need(role, need);
+    requireWhileRunning(role, need);
   }
 
   /** Once the statement is bound, so that all that it reads is known. */

@@ -5,6 +5,7 @@ import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.sql.CatalogFunction;
@@ -60,7 +61,8 @@ final class TestedPrivileges {
   /** For a view that calls this catalog function. */
   void requireTestedBy(String function) {
     switch (function) {
-      case "has_table_privilege", "has_any_column_privilege" -> require(onRelations(false));
+      case "has_table_privilege", "has_any_column_privilege", "has_column_privilege" ->
+          require(onRelations(false));
       case "has_function_privilege" -> require(onRelations(true));
       case "has_schema_privilege" -> require(onSchemas());
       default -> {}
@@ -97,9 +99,24 @@ final class TestedPrivileges {
         .filter(relation -> !relation.temporary() && relation.routine().isPresent() == functions)
         .flatMap(
             relation ->
-                held(possible, relation.access())
+                Stream.concat(
+                    held(possible, relation.access())
+                        .map(
+                            privilege ->
+                                RequiredPrivilege.OnRelation.grantAlone(relation, privilege)),
+                    onColumns(relation)));
+  }
+
+  private Stream<RequiredPrivilege> onColumns(RelationEntry relation) {
+    return relation.access().columns().byColumn().keySet().stream()
+        .flatMap(
+            column ->
+                Privilege.ON_COLUMNS.stream()
+                    .filter(privilege -> reader.may(privilege, relation.access(), column))
                     .map(
-                        privilege -> RequiredPrivilege.OnRelation.grantAlone(relation, privilege)));
+                        privilege ->
+                            RequiredPrivilege.OnRelation.grantAlone(relation, privilege)
+                                .onColumn(column)));
   }
 
   private Stream<RequiredPrivilege> onSchemas() {

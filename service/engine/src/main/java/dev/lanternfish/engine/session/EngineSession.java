@@ -370,6 +370,12 @@ final class EngineSession implements Session, Caller, TransactionBlock.Host {
   }
 
   @Override
+  public String role() {
+    String role = settings().get(Setting.ROLE);
+    return role.equals(Setting.NO_ROLE) ? loginName() : role;
+  }
+
+  @Override
   public int processId() {
     return key.processId();
   }

@@ -78,6 +78,7 @@ final class Monitoring {
               .allMatch(
                   need ->
                       need instanceof RequiredPrivilege.OnSchema
+                          || need instanceof RequiredPrivilege.ActsAs
                           || need.equals(SystemCatalog.SIGHT_OF_ALL));
     } catch (SqlException _) {
       // A newer catalog may allow it.

@@ -2,6 +2,11 @@ package dev.lanternfish.engine.session;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.catalog.RoleEntry;
+import dev.lanternfish.catalog.RoleNeed;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
@@ -19,6 +24,7 @@ import dev.lanternfish.sql.statement.SessionStatement;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** The statements about a session's own settings, cursors and prepared statements. */
 final class SessionCommands {
@@ -46,14 +52,14 @@ final class SessionCommands {
   Result run(StatementScope scope, SessionStatement statement) {
     return switch (statement) {
       case SessionStatement.SetSetting set -> {
-        transaction.set(Setting.named(set.name()), set.value(), set.local());
+        set(Setting.named(set.name()), set.value(), set.local());
         yield new Result.Command("SET");
       }
       case SessionStatement.ResetSetting reset -> {
         if (reset.name() == null) {
           transaction.resetSettings();
         } else {
-          transaction.set(Setting.named(reset.name()), null, false);
+          set(Setting.named(reset.name()), null, false);
         }
         yield new Result.Command("RESET");
       }
@@ -78,6 +84,34 @@ final class SessionCommands {
         yield new Result.Command(close.name() == null ? "CLOSE CURSOR ALL" : "CLOSE CURSOR");
       }
     };
+  }
+
+  private void set(Setting setting, @Nullable String value, boolean local) {
+    if (setting != Setting.ROLE) {
+      transaction.set(setting, value, local);
+    } else if (value == null || value.equals(Setting.NO_ROLE)) {
+      transaction.setRole(null, local);
+    } else {
+      transaction.setRole(permittedRole(value), local);
+    }
+  }
+
+  /** It takes no snapshot, so a transaction can still choose its isolation level. */
+  private RoleEntry permittedRole(String name) {
+    CatalogView catalog =
+        transaction.snapshot().ifTaken().isPresent()
+            ? session.definitions()
+            : new CatalogView(session.newestCatalog());
+    RoleEntry role =
+        catalog
+            .get(Keyspace.ROLES, name)
+            .orElseThrow(
+                () ->
+                    new SqlException(
+                        SqlState.INVALID_PARAMETER_VALUE,
+                        Keyspace.ROLES.missing(name).getMessage()));
+    new RoleNeed(session.loginName(), new RequiredPrivilege.ActsAs(name)).check(catalog);
+    return role;
   }
 
   private Result.Rows show(SessionStatement.Show show) {
@@ -105,6 +139,7 @@ final class SessionCommands {
     session.statements().close(null);
     session.portals().removeIf(Portal::isHeld);
     transaction.resetSettings();
+    transaction.setRole(null, false);
     RelationCommands.dropContents(scope.transaction(), scope.names().temporarySchema());
     return new Result.Command("DISCARD ALL");
   }

@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A session's settings, as a value that a rollback can restore.
@@ -25,6 +26,7 @@ import java.util.regex.Pattern;
  * @param named those that the client has set or reset by name, other than for one transaction
  */
 record SessionSettings(Settings initial, Settings kept, Settings effective, Set<Setting> named) {
+  private static final Set<Setting> OF_ROLE = Set.of(Setting.ROLE, Setting.IS_SUPERUSER);
   private static final Pattern OPTION = Pattern.compile("(?:-c\\s*|--)([\\w.-]+)=((?:\\\\.|\\S)*)");
 
   /** From the defaults of a user's roles, then their own, then the start-up message's. */
@@ -82,8 +84,20 @@ record SessionSettings(Settings initial, Settings kept, Settings effective, Set<
                 || !Objects.equals(effective.values().get(setting), kept.values().get(setting)));
   }
 
+  SessionSettings withRole(@Nullable RoleEntry role, boolean local) {
+    String superuser =
+        role == null ? initial.get(Setting.IS_SUPERUSER) : role.superuser() ? "on" : "off";
+    return with(Setting.ROLE, role == null ? Setting.NO_ROLE : role.name(), local)
+        .with(Setting.IS_SUPERUSER, superuser, local);
+  }
+
+  /** As in PostgreSQL, RESET ALL keeps the role. */
   SessionSettings reset() {
-    return new SessionSettings(initial, initial, initial, Set.of())
+    return new SessionSettings(
+            initial,
+            initial.withAll(kept.only(OF_ROLE::contains)),
+            initial.withAll(effective.only(OF_ROLE::contains)),
+            Set.of())
         .withModes(
             effective.get(Setting.TRANSACTION_ISOLATION),
             effective.get(Setting.TRANSACTION_READ_ONLY));

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.RoleEntry;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.catalog.StagedOutsideWrite;
 import dev.lanternfish.catalog.settings.Setting;
@@ -140,7 +141,17 @@ final class TransactionBlock {
       setting.requireChangeable();
     }
     String parsed = value == null ? settings.initial().get(setting) : setting.parse(value);
-    SessionSettings changed = settings.with(setting, parsed, local);
+    change(settings.with(setting, parsed, local));
+  }
+
+  /**
+   * @param role null for the user who logged in
+   */
+  void setRole(@Nullable RoleEntry role, boolean local) {
+    change(settings.withRole(role, local));
+  }
+
+  private void change(SessionSettings changed) {
     savepoints.charge(changed);
     settings = changed;
   }

@@ -44,12 +44,13 @@ final class CatalogMacros {
     define("pg_get_viewdef", TEXT, ofNamedRelation("view_sql"), TEXT, BOOLEAN);
     define("to_regclass", OID, RELATION_OID, TEXT);
     define("regclassin", OID, orMissing(RELATION_OID, Keyspace.RELATIONS), TEXT);
-    // A privilege is granted on all of a table's columns.
+    definePrivilegeTest("has_table_privilege", "'relation'", "regclass", "upper(%s)");
     definePrivilegeTest(
-        "has_table_privilege has_any_column_privilege", "relation", "regclass", "upper(%s)");
-    definePrivilegeTest("has_schema_privilege", "schema", "regnamespace", "upper(%s)");
+        "has_any_column_privilege", "'relation', 'column'", "regclass", "upper(%s)");
+    definePrivilegeTest("has_schema_privilege", "'schema'", "regnamespace", "upper(%s)");
     // Every member inherits, so membership and usage are one.
-    definePrivilegeTest("pg_has_role", "role", "regrole", "replace(upper(%s), 'MEMBER', 'USAGE')");
+    definePrivilegeTest(
+        "pg_has_role", "'role'", "regrole", "replace(upper(%s), 'MEMBER', 'USAGE')");
     define(
         "regrolein",
         OID,
@@ -90,9 +91,30 @@ final class CatalogMacros {
         SqlType.arrayOf(TEXT),
         "CASE WHEN $1 IS NOT NULL THEN ARRAY(SELECT regtypeout(type) FROM unnest($1) WITH ORDINALITY types (type, place) ORDER BY place) END",
         SqlType.arrayOf(OID));
-    define("has_column_privilege", BOOLEAN, "has_table_privilege($1, $3)", TEXT, TEXT, TEXT);
     define(
-        "has_column_privilege", BOOLEAN, "has_table_privilege($1, $2, $4)", TEXT, TEXT, TEXT, TEXT);
+        "has_column_privilege",
+        BOOLEAN,
+        "has_column_privilege(current_user, $1, $2, $3)",
+        TEXT,
+        TEXT,
+        TEXT);
+    // A column is given by its name or its number. A number that no column has gives NULL.
+    define(
+        "has_column_privilege",
+        BOOLEAN,
+        """
+        CASE WHEN $1 IS NOT NULL AND $2 IS NOT NULL AND $3 IS NOT NULL AND $4 IS NOT NULL THEN (
+          SELECT CASE WHEN attname IS NOT NULL THEN EXISTS (
+              SELECT FROM system.privileges WHERE role_oid = $1::regrole AND oid = $2::regclass
+              AND (kind = 'relation' OR kind = 'column' AND column_name = attname)
+              AND privileges && regexp_split_to_array(upper($4), ' *, *'))
+            WHEN $3 !~ '^-?[0-9]+$' THEN raise_error('42703', 'column "' || $3 || '" does not exist')::bool END
+          FROM (SELECT (array_agg(attname ORDER BY attname <> $3))[1] FROM pg_catalog.pg_attribute
+            WHERE attrelid = $2::regclass AND $3 IN (attname, attnum::text)) named (attname)) END""",
+        TEXT,
+        TEXT,
+        TEXT,
+        TEXT);
 
     define(
         "_pg_char_max_length",
@@ -203,22 +225,22 @@ WHERE kind = 'function' AND replace($2, ' ', '') IN (oid::text, replace(name, ' 
 
   /** With a role as its first argument, or without one for the current user. */
   private static void definePrivilegeTest(
-      String name, String kind, String oidType, String folding) {
+      String name, String kinds, String oidType, String folding) {
     String sql =
         """
       CASE WHEN %1$s::regrole IS NOT NULL AND %2$s::%4$s IS NOT NULL AND %3$s IS NOT NULL THEN EXISTS (
-        SELECT FROM system.privileges WHERE kind = '%5$s' AND role_oid = %1$s::regrole AND oid = %2$s::%4$s
+        SELECT FROM system.privileges WHERE kind IN (%5$s) AND role_oid = %1$s::regrole AND oid = %2$s::%4$s
         AND privileges && regexp_split_to_array(%3$s, ' *, *')) END""";
     define(
         name,
         BOOLEAN,
-        sql.formatted("current_user", "$1", folding.formatted("$2"), oidType, kind),
+        sql.formatted("current_user", "$1", folding.formatted("$2"), oidType, kinds),
         TEXT,
         TEXT);
     define(
         name,
         BOOLEAN,
-        sql.formatted("$1", "$2", folding.formatted("$3"), oidType, kind),
+        sql.formatted("$1", "$2", folding.formatted("$3"), oidType, kinds),
         TEXT,
         TEXT,
         TEXT);

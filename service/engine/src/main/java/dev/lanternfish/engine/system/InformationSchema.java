@@ -3,6 +3,7 @@ package dev.lanternfish.engine.system;
 import static java.util.Objects.requireNonNullElse;
 
 import dev.lanternfish.catalog.Access;
+import dev.lanternfish.catalog.ColumnGrants;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.core.type.Kind;
@@ -16,13 +17,17 @@ import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The SQL standard's catalog. It lists only the relations that the user has some right to. */
 final class InformationSchema {
-  private record Grant(RelationInfo relation, String grantee, Privilege privilege) {}
+  private record Grant(
+      RelationInfo relation, @Nullable String column, String grantee, Privilege privilege) {}
 
   private InformationSchema() {}
 
@@ -33,11 +38,31 @@ final class InformationSchema {
         views(),
         columns(),
         grants("table_privileges", _ -> true),
-        grants("role_table_grants", role -> !role.equals(Access.PUBLIC)));
+        grants("role_table_grants", role -> !role.equals(Access.PUBLIC)),
+        columnGrants("column_privileges", _ -> true),
+        columnGrants("role_column_grants", role -> !role.equals(Access.PUBLIC)));
   }
 
   private static List<RelationInfo> accessible(StatementScope scope) {
-    return RelationInfo.where(scope, relation -> !relation.privileges().isEmpty());
+    Principal user = scope.principal();
+    return RelationInfo.where(
+        scope,
+        relation ->
+            Access.ON_RELATIONS.stream()
+                .anyMatch(each -> user.may(each, relation.access(), ColumnGrants.ANY)));
+  }
+
+  private static List<Attribute> accessibleColumns(StatementScope scope) {
+    Principal user = scope.principal();
+    return RelationInfo.attributes(accessible(scope)).stream()
+        .filter(
+            column ->
+                Privilege.ON_COLUMNS.stream()
+                    .anyMatch(
+                        each ->
+                            user.may(each, column.relation().access())
+                                || user.may(each, column.access())))
+        .toList();
   }
 
   /** A table whose first three columns name a relation. */
@@ -92,8 +117,7 @@ final class InformationSchema {
   }
 
   private static BuiltInTable<Attribute> columns() {
-    return aboutRelations(
-            "columns", scope -> RelationInfo.attributes(accessible(scope)), Attribute::relation)
+    return aboutRelations("columns", InformationSchema::accessibleColumns, Attribute::relation)
         .name("column_name", attribute -> attribute.column().name())
         .integer("ordinal_position", Attribute::number)
         .text("column_default", attribute -> attribute.column().defaultSql())
@@ -135,19 +159,32 @@ final class InformationSchema {
   }
 
   private static BuiltInTable<Grant> grants(String name, Predicate<String> counts) {
-    return new BuiltInTable<>(
-            SystemCatalog.INFORMATION_SCHEMA, name, scope -> grants(scope, counts))
+    return withPrivilege(aboutGrants(name, scope -> grants(scope, counts)))
+        .text("with_hierarchy", grant -> yesOrNo(grant.privilege() == Privilege.SELECT));
+  }
+
+  private static BuiltInTable<Grant> columnGrants(String name, Predicate<String> counts) {
+    return withPrivilege(
+        aboutGrants(name, scope -> columnGrants(scope, counts)).name("column_name", Grant::column));
+  }
+
+  private static BuiltInTable<Grant> aboutGrants(
+      String name, Function<StatementScope, List<Grant>> items) {
+    return new BuiltInTable<>(SystemCatalog.INFORMATION_SCHEMA, name, items)
         .name("grantor", grant -> grant.relation().access().owner())
         .name(
             "grantee", grant -> grant.grantee().equals(Access.PUBLIC) ? "PUBLIC" : grant.grantee())
         .constant(SqlType.NAME, QualifiedName.DATABASE, "table_catalog")
         .name("table_schema", grant -> grant.relation().schema())
-        .name("table_name", grant -> grant.relation().simpleName())
+        .name("table_name", grant -> grant.relation().simpleName());
+  }
+
+  private static BuiltInTable<Grant> withPrivilege(BuiltInTable<Grant> table) {
+    return table
         .text("privilege_type", grant -> grant.privilege().name())
         .text(
             "is_grantable",
-            grant -> yesOrNo(grant.grantee().equals(grant.relation().access().owner())))
-        .text("with_hierarchy", grant -> yesOrNo(grant.privilege() == Privilege.SELECT));
+            grant -> yesOrNo(grant.grantee().equals(grant.relation().access().owner())));
   }
 
   /**
@@ -159,17 +196,43 @@ final class InformationSchema {
     Principal user = scope.principal();
     List<Grant> grants = new ArrayList<>();
     for (RelationInfo relation : RelationInfo.all(scope)) {
-      Access access = relation.access();
-      access
-          .withOwnersGrant(Access.ON_RELATIONS)
-          .forEach(
-              (role, privileges) -> {
-                if (user.owns(access) || (user.roles().contains(role) && counts.test(role))) {
-                  privileges.forEach(each -> grants.add(new Grant(relation, role, each)));
-                }
-              });
+      listed(relation, null, relation.access().withOwnersGrant(Access.ON_RELATIONS), user, counts)
+          .forEach(grants::add);
     }
     return grants;
+  }
+
+  /** The same for each column, which has its relation's grants too. */
+  private static List<Grant> columnGrants(StatementScope scope, Predicate<String> counts) {
+    Principal user = scope.principal();
+    return accessibleColumns(scope).stream()
+        .flatMap(
+            each ->
+                Stream.of(
+                        each.relation().access().withOwnersGrant(Privilege.ON_COLUMNS),
+                        each.access().grants())
+                    .flatMap(
+                        all -> listed(each.relation(), each.column().name(), all, user, counts))
+                    .filter(grant -> Privilege.ON_COLUMNS.contains(grant.privilege()))
+                    .distinct())
+        .toList();
+  }
+
+  private static Stream<Grant> listed(
+      RelationInfo relation,
+      @Nullable String column,
+      Map<String, Set<Privilege>> grants,
+      Principal user,
+      Predicate<String> counts) {
+    return grants.entrySet().stream()
+        .filter(
+            grant ->
+                user.owns(relation.access())
+                    || (user.roles().contains(grant.getKey()) && counts.test(grant.getKey())))
+        .flatMap(
+            grant ->
+                grant.getValue().stream()
+                    .map(privilege -> new Grant(relation, column, grant.getKey(), privilege)));
   }
 
   private static @Nullable Integer bound(SqlType type) {

@@ -144,10 +144,14 @@ final class PgRelations {
 
   /** In the text form of PostgreSQL's aclitem, and NULL where nothing has been granted. */
   private static @Nullable List<String> acl(Access access, Set<Privilege> possible) {
+    return acl(access, access.withOwnersGrant(possible));
+  }
+
+  private static @Nullable List<String> acl(Access access, Map<String, Set<Privilege>> listed) {
     if (access.grants().isEmpty()) {
       return null;
     }
-    return access.withOwnersGrant(possible).entrySet().stream()
+    return listed.entrySet().stream()
         .map(
             grant ->
                 "%s=%s/%s"
@@ -181,7 +185,8 @@ final class PgRelations {
         .constant(SqlType.TEXT, "", "attidentity attgenerated attcompression")
         .constant(SqlType.BOOLEAN, false, "attisdropped atthasmissing")
         .constant(SqlType.BOOLEAN, true, "attislocal")
-        .constant(TEXTS, null, "attacl attoptions attfdwoptions");
+        .column("attacl", TEXTS, attribute -> acl(attribute.access(), attribute.access().grants()))
+        .constant(TEXTS, null, "attoptions attfdwoptions");
   }
 
   private static BuiltInTable<Attribute> defaults() {

@@ -10,6 +10,7 @@ import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What each role may do with each object, through its memberships too. The functions such as {@code
@@ -17,7 +18,16 @@ import java.util.Set;
  */
 final class PrivilegeLookup {
   private record Securable(
-      String kind, String name, int oid, Access access, Set<Privilege> possible) {}
+      String kind,
+      String name,
+      int oid,
+      Access access,
+      Set<Privilege> possible,
+      @Nullable String column) {
+    Securable(String kind, String name, int oid, Access access, Set<Privilege> possible) {
+      this(kind, name, oid, access, possible, null);
+    }
+  }
 
   private record Held(String role, Securable on, List<String> privileges) {}
 
@@ -30,7 +40,8 @@ final class PrivilegeLookup {
         .text("name", held -> held.on().name())
         .column("privileges", SqlType.arrayOf(SqlType.TEXT), Held::privileges)
         .oid("role_oid", held -> Oids.role(held.role()))
-        .oid("oid", held -> held.on().oid());
+        .oid("oid", held -> held.on().oid())
+        .text("column_name", held -> held.on().column());
   }
 
   private static List<Held> held(StatementScope scope) {
@@ -63,6 +74,20 @@ final class PrivilegeLookup {
               relation.oid(),
               relation.access(),
               Access.ON_RELATIONS));
+    }
+    for (var attribute :
+        RelationInfo.attributes(
+            RelationInfo.where(scope, relation -> !relation.access().columns().isEmpty()))) {
+      if (attribute.access().isShared()) {
+        all.add(
+            new Securable(
+                "column",
+                attribute.relation().name().toString(),
+                attribute.relation().oid(),
+                attribute.access(),
+                Privilege.ON_COLUMNS,
+                attribute.column().name()));
+      }
     }
     for (var schema : PgRelations.schemas(scope)) {
       all.add(

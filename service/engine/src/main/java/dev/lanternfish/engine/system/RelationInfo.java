@@ -9,6 +9,7 @@ import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.engine.query.ColumnPrivileges;
 import dev.lanternfish.engine.query.OutsideTables;
 import dev.lanternfish.engine.query.StatementCatalog;
 import dev.lanternfish.engine.query.StatementScope;
@@ -31,8 +32,12 @@ import org.jspecify.annotations.Nullable;
 
 /** A table or view, built in or not, as the catalogs describe it. */
 record RelationInfo(StatementScope scope, QualifiedName name, @Nullable RelationEntry entry) {
-  /** One of a relation's columns, numbered from 1. */
-  record Attribute(RelationInfo relation, int number, ColumnDefinition column) {
+  /**
+   * One of a relation's columns, numbered from 1.
+   *
+   * @param access the grants on this column alone
+   */
+  record Attribute(RelationInfo relation, int number, ColumnDefinition column, Access access) {
     SqlType type() {
       return column.type();
     }
@@ -83,12 +88,25 @@ record RelationInfo(StatementScope scope, QualifiedName name, @Nullable Relation
   static List<Attribute> attributes(List<RelationInfo> relations) {
     List<Attribute> attributes = new ArrayList<>();
     for (RelationInfo relation : relations) {
-      int number = 1;
+      Access access = relation.access();
+      List<String> keys = relation.keysOfGrants();
+      int number = 0;
       for (ColumnDefinition column : relation.columns()) {
-        attributes.add(new Attribute(relation, number++, column));
+        var own =
+            keys.isEmpty() ? Access.ownedBy(access.owner()) : access.onColumn(keys.get(number));
+        attributes.add(new Attribute(relation, ++number, column, own));
       }
     }
     return attributes;
+  }
+
+  /** Empty if no column has a grant, or the table is damaged. */
+  private List<String> keysOfGrants() {
+    if (entry == null || entry.access().columns().isEmpty()) {
+      return List.of();
+    }
+    var columns = new ColumnPrivileges(scope, entry);
+    return isView() ? columns.keys() : stored(_ -> columns.keys()).orElse(List.of());
   }
 
   int oid() {

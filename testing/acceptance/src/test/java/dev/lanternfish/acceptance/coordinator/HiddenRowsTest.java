@@ -1,6 +1,7 @@
 package dev.lanternfish.acceptance.coordinator;
 
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
+import static dev.lanternfish.acceptance.coordinator.SqlAssertions.observe;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -10,10 +11,7 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.cli.demo.Sql;
 import java.sql.DriverManager;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.sql.SQLWarning;
-import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -351,7 +349,7 @@ class HiddenRowsTest {
                   FIGURES.formatted(Sql.literal(run)),
                   "EXPLAIN " + query,
                   "EXPLAIN ANALYZE " + query)
-              .flatMap(each -> observe(each).stream())
+              .flatMap(each -> observe(ana, each).stream())
               .collect(joining("\n"))
               .replaceAll("world\\d|" + TIME, ""));
       assertThat(seen.getLast())
@@ -370,34 +368,5 @@ class HiddenRowsTest {
     admin.run(
         "DROP VIEW IF EXISTS lent; CREATE VIEW lent AS %s; GRANT SELECT ON lent TO ana"
             .formatted(view));
-  }
-
-  /** The rows or the error, and the notices. */
-  private static List<String> observe(String query) {
-    List<String> lines = new ArrayList<>();
-    try (Statement statement = ana.connection().createStatement();
-        ResultSet rows = statement.executeQuery(query)) {
-      while (rows.next()) {
-        List<String> row = new ArrayList<>();
-        for (int i = 1; i <= rows.getMetaData().getColumnCount(); i++) {
-          row.add(rows.getString(i));
-        }
-        lines.add(String.join(" | ", row));
-      }
-      if (!query.startsWith("EXPLAIN")) {
-        lines.sort(null);
-      }
-      for (SQLWarning notice = statement.getWarnings();
-          notice != null;
-          notice = notice.getNextWarning()) {
-        // A query of the figures reads no view, and so reports its own time.
-        if (!query.contains("system.queries") || !notice.getMessage().startsWith("time: ")) {
-          lines.add(notice.getMessage());
-        }
-      }
-    } catch (SQLException e) {
-      lines.add("error " + e.getSQLState() + " " + e.getMessage());
-    }
-    return lines;
   }
 }

@@ -6,7 +6,12 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import java.io.IOException;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.assertj.core.api.AbstractThrowableAssert;
 
@@ -42,5 +47,34 @@ public final class SqlAssertions {
       throw new IllegalStateException(e);
     }
     return cluster;
+  }
+
+  /** The rows or the error, and the notices. */
+  static List<String> observe(Sql reader, String query) {
+    List<String> lines = new ArrayList<>();
+    try (Statement statement = reader.connection().createStatement();
+        ResultSet rows = statement.executeQuery(query)) {
+      while (rows.next()) {
+        List<String> row = new ArrayList<>();
+        for (int i = 1; i <= rows.getMetaData().getColumnCount(); i++) {
+          row.add(rows.getString(i));
+        }
+        lines.add(String.join(" | ", row));
+      }
+      if (!query.startsWith("EXPLAIN")) {
+        lines.sort(null);
+      }
+      for (SQLWarning notice = statement.getWarnings();
+          notice != null;
+          notice = notice.getNextWarning()) {
+        // A query of the figures reads no view, and so reports its own time.
+        if (!query.contains("system.queries") || !notice.getMessage().startsWith("time: ")) {
+          lines.add(notice.getMessage());
+        }
+      }
+    } catch (SQLException e) {
+      lines.add("error " + e.getSQLState() + " " + e.getMessage());
+    }
+    return lines;
   }
 }

@@ -59,6 +59,10 @@ class RestoredStoreTest {
       before.run("CREATE USER boss SUPERUSER PASSWORD 'p'; SET model_hedging = off");
       before.run("ALTER MODEL small SET (share_answers = 'all')");
       before.run("CREATE USER last PASSWORD 'p'");
+      before.run(
+          """
+          CREATE TABLE pay AS SELECT 1 AS a, 2 AS secret; GRANT SELECT (a) ON pay TO last;
+          ALTER TABLE pay ALTER a TYPE text; ALTER TABLE pay RENAME a TO id""");
       before.run("CREATE MODEL voter WITH (gateway = 'main', temperature = 1)");
       before.run("CREATE TABLE tickets AS SELECT generate_series(1, %d) AS id".formatted(ROWS));
       before.run("CREATE TABLE archive AS SELECT generate_series(1, 10000) AS id");
@@ -179,6 +183,16 @@ class RestoredStoreTest {
         .containsExactly(List.of("finished", "committed", "100"));
     assertThatThrownBy(() -> sql.run("SUBMIT JOB finished AS DELETE FROM copied"))
         .hasFieldOrPropertyWithValue("SQLState", "42710");
+  }
+
+  @Test
+  void aGrantOnAColumnThatWasRetypedAndRenamedHolds() throws Exception {
+    try (Sql session =
+        new Sql(DriverManager.getConnection(restored.nodes().jdbcUrl(0), "last", "p"))) {
+      assertThat(session.number("SELECT id FROM pay")).isOne();
+      assertThatThrownBy(() -> session.run("SELECT secret FROM pay"))
+          .hasFieldOrPropertyWithValue("SQLState", "42501");
+    }
   }
 
   @Test
