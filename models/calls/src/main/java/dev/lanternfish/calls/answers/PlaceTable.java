@@ -1,7 +1,6 @@
 package dev.lanternfish.calls.answers;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
+import dev.lanternfish.calls.wire.EntryTable;
 import dev.lanternfish.core.ScratchFile;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
@@ -19,13 +18,15 @@ import org.jspecify.annotations.Nullable;
 final class PlaceTable implements AutoCloseable {
   private static final int FINGERPRINT = 0;
 
-  /** The file's number and the offset in it, inverted, so that only an empty slot has zero. */
-  private static final int LOCATION = 1;
+  /** Its upper half is part of the key, and always zero. */
+  private static final int LENGTH = 1;
 
-  private static final int STORED_AT = 2;
-  private static final int EXPIRES_AT = 3;
-  private static final int SERIES = 4;
-  private static final int LENGTH = 5;
+  /** The file's number and the offset in it. */
+  private static final int LOCATION = 2;
+
+  private static final int STORED_AT = 3;
+  private static final int EXPIRES_AT = 4;
+  private static final int SERIES = 5;
   private static final int WORDS = 6;
   private static final int LEAST_SLOTS = 64;
   private static final int MOST_HEAP_BYTES = 256 << 10;
@@ -33,8 +34,7 @@ final class PlaceTable implements AutoCloseable {
   private final Path folder;
   private final Arena arena = Arena.ofShared();
   private final MemorySegment words;
-  private final long slots;
-  private long size;
+  private final EntryTable table;
 
   @SuppressWarnings("unused") // It only keeps the compiler from dropping the reads.
   private long prefetched;
@@ -42,17 +42,18 @@ final class PlaceTable implements AutoCloseable {
   /** It has room for half as many again as it expects. */
   PlaceTable(Path folder, long expected) {
     this.folder = folder;
-    slots = Math.max(LEAST_SLOTS, 2 * expected);
-    long bytes = slots * WORDS * Long.BYTES;
+    long slots = Math.max(LEAST_SLOTS, 2 * expected);
+    long bytes = EntryTable.bytes(slots, WORDS);
     words =
         bytes <= MOST_HEAP_BYTES
-            ? MemorySegment.ofArray(new long[(int) slots * WORDS])
+            ? MemorySegment.ofArray(new long[(int) bytes / Long.BYTES])
             : ScratchFile.mapZeros(folder, bytes, arena);
+    table = new EntryTable(words, slots, WORDS);
   }
 
   @Nullable Place get(long fingerprint) {
-    long slot = slotOf(fingerprint);
-    return isUsed(slot) ? placeIn(slot) : null;
+    long entry = table.find(fingerprint, 0);
+    return entry == EntryTable.ABSENT ? null : placeIn(entry);
   }
 
   /** Reads each one's first slot. Nothing waits for the results, so the cache misses overlap. */
@@ -60,7 +61,7 @@ final class PlaceTable implements AutoCloseable {
     long read = 0;
     for (int i = 0; i < fingerprints.length; i++) {
       if (wanted.test(i)) {
-        read ^= word(firstSlot(fingerprints[i]), LOCATION);
+        read ^= table.prefetch(fingerprints[i]);
       }
     }
     prefetched = read;
@@ -68,91 +69,70 @@ final class PlaceTable implements AutoCloseable {
 
   /** There must be {@linkplain #withRoomFor room}. */
   void put(long fingerprint, Place place) {
-    long slot = slotOf(fingerprint);
-    size += isUsed(slot) ? 0 : 1;
-    set(slot, FINGERPRINT, fingerprint);
-    set(
-        slot,
+    long known = table.find(fingerprint, 0);
+    long entry = known == EntryTable.ABSENT ? table.add(fingerprint) : known;
+    table.set(entry, LENGTH, Integer.toUnsignedLong(place.length()));
+    table.set(
+        entry,
         LOCATION,
-        ~((long) place.file() << Integer.SIZE | Integer.toUnsignedLong(place.offset())));
-    set(slot, STORED_AT, place.storedAtMillis());
-    set(slot, EXPIRES_AT, place.expiresAtMillis());
-    set(slot, SERIES, place.series());
-    set(slot, LENGTH, place.length());
+        (long) place.file() << Integer.SIZE | Integer.toUnsignedLong(place.offset()));
+    table.set(entry, STORED_AT, place.storedAtMillis());
+    table.set(entry, EXPIRES_AT, place.expiresAtMillis());
+    table.set(entry, SERIES, place.series());
   }
 
   /** This table, or a larger one that replaces it. */
   PlaceTable withRoomFor(int more) {
-    return size + more <= slots * 3 / 4 ? this : moveTo((size + more) * 4 / 3, _ -> true);
+    if (table.hasRoomFor(more)) {
+      return this;
+    }
+    var larger = new PlaceTable(folder, (size() + more) * 4 / 3);
+    larger.table.addAll(table);
+    close();
+    return larger;
   }
 
   /** This table, or a smaller one that replaces it. */
   PlaceTable retaining(Predicate<Place> kept) {
     long count = places().filter(kept).count();
-    return count == size ? this : moveTo(count, kept);
+    if (count == size()) {
+      return this;
+    }
+    var smaller = new PlaceTable(folder, count);
+    for (long entry = 0; entry < size(); entry++) {
+      if (placeIn(entry) instanceof Place place && kept.test(place)) {
+        smaller.put(table.get(entry, FINGERPRINT), place);
+      }
+    }
+    close();
+    return smaller;
   }
 
   Stream<Place> places() {
-    return LongStream.range(0, slots).filter(this::isUsed).mapToObj(this::placeIn);
+    return LongStream.range(0, size()).mapToObj(this::placeIn);
   }
 
   long size() {
-    return size;
+    return table.size();
   }
 
   boolean isEmpty() {
-    return size == 0;
+    return size() == 0;
   }
 
   long diskBytes() {
     return words.isMapped() ? words.byteSize() : 0;
   }
 
-  private PlaceTable moveTo(long expected, Predicate<Place> kept) {
-    var next = new PlaceTable(folder, expected);
-    for (long slot = 0; slot < slots; slot++) {
-      if (isUsed(slot) && placeIn(slot) instanceof Place place && kept.test(place)) {
-        next.put(word(slot, FINGERPRINT), place);
-      }
-    }
-    close();
-    return next;
-  }
-
-  /** Slots follow the order of the hashes, so a move to another table writes it from end to end. */
-  private long firstSlot(long fingerprint) {
-    return Math.unsignedMultiplyHigh(fingerprint * 0x9E3779B97F4A7C15L, slots);
-  }
-
-  private long slotOf(long fingerprint) {
-    long slot = firstSlot(fingerprint);
-    while (isUsed(slot) && word(slot, FINGERPRINT) != fingerprint) {
-      slot = slot + 1 == slots ? 0 : slot + 1;
-    }
-    return slot;
-  }
-
-  private Place placeIn(long slot) {
-    long location = ~word(slot, LOCATION);
+  private Place placeIn(long entry) {
+    long location = table.get(entry, LOCATION);
     return new Place(
-        word(slot, STORED_AT),
+        table.get(entry, STORED_AT),
         (int) (location >>> Integer.SIZE),
         (int) location,
-        (int) word(slot, LENGTH),
-        word(slot, SERIES),
-        word(slot, EXPIRES_AT));
-  }
-
-  private boolean isUsed(long slot) {
-    return word(slot, LOCATION) != 0;
-  }
-
-  private long word(long slot, int field) {
-    return words.getAtIndex(JAVA_LONG, slot * WORDS + field);
-  }
-
-  private void set(long slot, int field, long value) {
-    words.setAtIndex(JAVA_LONG, slot * WORDS + field, value);
+        (int) table.get(entry, LENGTH),
+        table.get(entry, SERIES),
+        table.get(entry, EXPIRES_AT));
   }
 
   @Override

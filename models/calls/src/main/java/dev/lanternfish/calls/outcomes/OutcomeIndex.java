@@ -1,7 +1,6 @@
 package dev.lanternfish.calls.outcomes;
 
-import static java.lang.foreign.ValueLayout.JAVA_LONG;
-
+import dev.lanternfish.calls.wire.EntryTable;
 import dev.lanternfish.core.ScratchFile;
 import dev.lanternfish.core.SqlException;
 import java.lang.foreign.Arena;
@@ -27,10 +26,8 @@ final class OutcomeIndex implements AutoCloseable {
   /** A file is not worth while for less. */
   private static final long PART_BYTES_ON_HEAP = 32 << 10;
 
-  /**
-   * The key's high bits; its low bits and the length; the digest; the file plus 1 and the offset.
-   */
-  private static final int LONGS_PER_SLOT = 4;
+  /** The key's high bits; its low bits and the length; the digest; the file and the offset. */
+  private static final int LONGS_PER_ENTRY = 4;
 
   /**
    * @param file the position of the outcome's file among those of its home
@@ -59,22 +56,22 @@ final class OutcomeIndex implements AutoCloseable {
   /** Reads a key's first slot. Nothing waits for the result, so many such reads overlap. */
   void prefetch(long high) {
     if (parts[partOf(high)] instanceof Part part) {
-      prefetched ^= part.read(high & (part.slots - 1), 0);
+      prefetched ^= part.table.prefetch(high);
     }
   }
 
   /** The key must be new. */
   void add(OutcomeKey key, Location location) {
     Part part = parts[partOf(key.high())];
-    if (part == null || part.isFull()) {
+    if (part == null || !part.table.hasRoomFor(1)) {
       part = part == null ? new Part(FIRST_SLOTS) : part.doubled();
       parts[partOf(key.high())] = part;
     }
-    part.add(
-        key.high(),
-        pack(key.low(), location.length()),
-        location.digest(),
-        pack(location.file() + 1, location.offset()));
+    EntryTable table = part.table;
+    long entry = table.add(key.high());
+    table.set(entry, 1, pack(key.low(), location.length()));
+    table.set(entry, 2, location.digest());
+    table.set(entry, 3, pack(location.file(), location.offset()));
   }
 
   long heapBytes() {
@@ -102,12 +99,13 @@ final class OutcomeIndex implements AutoCloseable {
   private final class Part {
     final Arena arena = Arena.ofConfined();
     final MemorySegment longs;
+    final EntryTable table;
     private final long slots;
-    private long size;
 
     Part(long slots) {
       this.slots = slots;
-      longs = allocate(slots * LONGS_PER_SLOT * Long.BYTES);
+      longs = allocate(EntryTable.bytes(slots, LONGS_PER_ENTRY));
+      table = new EntryTable(longs, slots, LONGS_PER_ENTRY);
     }
 
     /**
@@ -134,53 +132,21 @@ final class OutcomeIndex implements AutoCloseable {
       arena.close();
     }
 
-    boolean isFull() {
-      return size >= slots / 4 * 3;
-    }
-
     @Nullable Location get(OutcomeKey key) {
-      long slot = slotOf(key.high(), key.low());
-      long place = read(slot, 3);
-      return isEmpty(slot)
-          ? null
-          : new Location(read(slot, 2), upper(place) - 1, (int) place, (int) read(slot, 1));
-    }
-
-    void add(long high, long lowAndLength, long digest, long place) {
-      long at = slotOf(high, upper(lowAndLength)) * LONGS_PER_SLOT;
-      longs.setAtIndex(JAVA_LONG, at, high);
-      longs.setAtIndex(JAVA_LONG, at + 1, lowAndLength);
-      longs.setAtIndex(JAVA_LONG, at + 2, digest);
-      longs.setAtIndex(JAVA_LONG, at + 3, place);
-      size++;
+      long entry = table.find(key.high(), key.low());
+      if (entry == EntryTable.ABSENT) {
+        return null;
+      }
+      long place = table.get(entry, 3);
+      return new Location(
+          table.get(entry, 2), upper(place), (int) place, (int) table.get(entry, 1));
     }
 
     Part doubled() {
       Part larger = new Part(2 * slots);
-      for (long slot = 0; slot < slots; slot++) {
-        if (!isEmpty(slot)) {
-          larger.add(read(slot, 0), read(slot, 1), read(slot, 2), read(slot, 3));
-        }
-      }
+      larger.table.addAll(table);
       close();
       return larger;
-    }
-
-    /** The key's slot, or the empty one that it would take. */
-    private long slotOf(long high, int low) {
-      long slot = high & (slots - 1);
-      while (!isEmpty(slot) && (read(slot, 0) != high || upper(read(slot, 1)) != low)) {
-        slot = (slot + 1) & (slots - 1);
-      }
-      return slot;
-    }
-
-    private boolean isEmpty(long slot) {
-      return read(slot, 3) == 0;
-    }
-
-    private long read(long slot, int field) {
-      return longs.getAtIndex(JAVA_LONG, slot * LONGS_PER_SLOT + field);
     }
   }
 }
