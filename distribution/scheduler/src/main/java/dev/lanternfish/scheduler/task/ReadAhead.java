@@ -7,9 +7,8 @@ import dev.lanternfish.exec.Signal;
 import dev.lanternfish.exec.exchange.Inlet;
 import dev.lanternfish.exec.exchange.Outlet;
 import dev.lanternfish.exec.memory.DiskBuffer;
-import dev.lanternfish.exec.page.PageCodec;
+import dev.lanternfish.exec.page.SpooledPage;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
-import io.airlift.slice.Slices;
 import io.trino.spi.Page;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
@@ -27,7 +26,7 @@ final class ReadAhead implements Inlet, Outlet, AutoCloseable {
   private final Spool disk;
   private final DiskBuffer space;
   private final CompletableFuture<?> turn;
-  private final ArrayDeque<Spool.Entry> pages = new ArrayDeque<>();
+  private final ArrayDeque<SpooledPage> pages = new ArrayDeque<>();
   private final Signal changed = new Signal();
   private final CompletableFuture<Void> exhausted = new CompletableFuture<>();
   private int writers = 1;
@@ -58,12 +57,12 @@ final class ReadAhead implements Inlet, Outlet, AutoCloseable {
 
   @Override
   public void add(Page page) {
-    Spool.Entry entry = disk.add(PageCodec.encode(page));
+    var entry = new SpooledPage(page, disk);
     synchronized (this) {
       pages.add(entry);
-      heldBytes += entry.length();
-      space.add(entry.length());
-      addedBytes += entry.length();
+      heldBytes += entry.bytes();
+      space.add(entry.bytes());
+      addedBytes += entry.bytes();
       addedRows += page.getPositionCount();
     }
     changed.fire();
@@ -89,11 +88,10 @@ final class ReadAhead implements Inlet, Outlet, AutoCloseable {
       if (cutShort || !turn.isDone() || pages.isEmpty()) {
         return null;
       }
-      Spool.Entry entry = pages.remove();
-      page = PageCodec.decode(Slices.wrappedBuffer(entry.read()));
-      entry.release();
-      heldBytes -= entry.length();
-      space.add(-entry.length());
+      SpooledPage entry = pages.remove();
+      page = entry.take();
+      heldBytes -= entry.bytes();
+      space.add(-entry.bytes());
     }
     announce();
     return page;
