@@ -25,6 +25,7 @@ import dev.lanternfish.tables.parquet.FileColumn;
 import dev.lanternfish.tables.parquet.Footer;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import dev.lanternfish.tables.parquet.RowSelection;
+import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.schema.TableSchema;
 import dev.lanternfish.tables.spi.PageSource;
 import dev.lanternfish.tables.spi.Split;
@@ -124,6 +125,32 @@ class PageIndexTest {
                         text.apply(random.nextInt(id % 9_001 == 7 ? 400_000 : 1 + id / 1_000)),
                         id < 20_000 ? "é" + random.nextInt(300) : text.apply(40),
                         id / 17_000 == 1 ? text.apply(50) : ""))
+            .toList();
+    texts.insert(written);
+
+    assertThat(texts.read().equals(written)).isTrue();
+    assertSelectionsMatch(texts, texts.table().source(), 12);
+  }
+
+  /** So do texts that stay codes, which are of every width, in runs and packed. */
+  @Test
+  void anyRowsOfFewTextsWithoutNullsAreReadAsWritten() {
+    int[] counts = {1, 2, 3, 5, 16, 17, 33, 100, 256, 257, 3_000};
+    Warehouse texts = new Warehouse(new InMemoryStore());
+    texts.create(
+        "",
+        IntStream.of(counts)
+            .mapToObj(count -> column("of_" + count, SqlType.TEXT))
+            .toArray(TableColumn[]::new));
+    Random random = new Random(4);
+    List<List<Object>> written =
+        IntStream.range(0, 70_000)
+            .mapToObj(
+                id ->
+                    IntStream.of(counts)
+                        .map(count -> id / 333 % 3 == 0 ? id / 21 % count : random.nextInt(count))
+                        .<Object>mapToObj(code -> code == 1 ? "" : "é" + code)
+                        .toList())
             .toList();
     texts.insert(written);
 

@@ -10,9 +10,10 @@ import org.jspecify.annotations.Nullable;
  * need looking up.
  *
  * @param firstRows the first row of each combination, in order
- * @param ofRow each row's combination
+ * @param codes each row's combination as a number, in an array that may be a block's own
+ * @param possible how many such numbers there are
  */
-record Combinations(Selection firstRows, int[] ofRow) {
+record Combinations(Selection firstRows, int[] codes, int possible) {
   private static final int LEAST_ROWS_EACH = 4;
 
   /** Null unless the dictionaries are so small that combinations must repeat. */
@@ -22,35 +23,44 @@ record Combinations(Selection firstRows, int[] ofRow) {
     for (int column = 0; column < keys.getChannelCount() && possible <= rows; column++) {
       possible *= keys.getBlock(column).getUnderlyingValueBlock().getPositionCount();
     }
-    if (rows == 0 || possible > rows / LEAST_ROWS_EACH) {
+    if (rows == 0 || keys.getChannelCount() == 0 || possible > rows / LEAST_ROWS_EACH) {
       return null;
     }
-    int[] codes = new int[rows];
-    for (int column = 0; column < keys.getChannelCount(); column++) {
+    int[] codes = Blocks.valuePositions(keys.getBlock(0));
+    for (int column = 1; column < keys.getChannelCount(); column++) {
       int radix = keys.getBlock(column).getUnderlyingValueBlock().getPositionCount();
       int[] ids = Blocks.valuePositions(keys.getBlock(column));
+      int[] longer = column == 1 ? new int[rows] : codes;
       for (int row = 0; row < rows; row++) {
-        codes[row] = codes[row] * radix + ids[row];
+        longer[row] = codes[row] * radix + ids[row];
       }
+      codes = longer;
     }
-    int[] numberPlusOne = new int[(int) possible];
-    int[] firstRows = new int[(int) possible];
+    boolean[] seen = new boolean[(int) possible];
+    int[] firstRows = new int[seen.length];
     int count = 0;
     for (int row = 0; row < rows; row++) {
-      if (numberPlusOne[codes[row]] == 0) {
-        firstRows[count] = row;
-        numberPlusOne[codes[row]] = ++count;
+      if (!seen[codes[row]]) {
+        seen[codes[row]] = true;
+        firstRows[count++] = row;
+        if (count == seen.length) {
+          break;
+        }
       }
-      codes[row] = numberPlusOne[codes[row]] - 1;
     }
-    return new Combinations(new Selection(firstRows, count), codes);
+    return new Combinations(new Selection(firstRows, count), codes, seen.length);
   }
 
-  /** Each row's group, from each combination's. It uses up this object. */
-  int[] spread(int[] groups) {
-    for (int row = 0; row < ofRow.length; row++) {
-      ofRow[row] = groups[ofRow[row]];
+  /** Each of so many rows' group, from each combination's. */
+  int[] spread(int[] groups, int rows) {
+    int[] byCode = new int[possible];
+    for (int i = 0; i < firstRows.size(); i++) {
+      byCode[codes[firstRows.rows()[i]]] = groups[i];
     }
-    return ofRow;
+    int[] byRow = new int[rows];
+    for (int row = 0; row < rows; row++) {
+      byRow[row] = byCode[codes[row]];
+    }
+    return byRow;
   }
 }

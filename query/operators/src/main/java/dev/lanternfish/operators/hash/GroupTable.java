@@ -58,7 +58,8 @@ public final class GroupTable implements KeyIndex {
     Combinations few = Combinations.of(keys);
     return few == null
         ? lookUpEach(keys, adding)
-        : few.spread(lookUpEach(Pages.select(keys, few.firstRows()), adding));
+        : few.spread(
+            lookUpEach(Pages.select(keys, few.firstRows()), adding), keys.getPositionCount());
   }
 
   private int[] lookUpEach(Page keys, boolean adding) {

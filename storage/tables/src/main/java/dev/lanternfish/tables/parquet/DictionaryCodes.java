@@ -54,7 +54,9 @@ final class DictionaryCodes {
         int found = Arrays.binarySearch(rows, from, to, runEnd - wanted.shift());
         to = found >= 0 ? found : -found - 1;
       }
-      if (packed) {
+      if (packed && bits <= Byte.SIZE && rows[to - 1] - rows[from] == to - 1 - from) {
+        unpackNeighbours(rows, from, to, wanted.shift() - runStart);
+      } else if (packed) {
         unpack(rows, from, to, wanted.shift() - runStart);
       } else {
         Arrays.fill(codes, from, to, (int) ((long) LONGS.get(page, runOffset) & mask()));
@@ -62,6 +64,25 @@ final class DictionaryCodes {
       from = to;
     }
     return codes;
+  }
+
+  /** A group of codes that are a byte or less fits in a long, so it takes one read. */
+  private void unpackNeighbours(int[] rows, int from, int to, int shift) {
+    int first = rows[from] + shift;
+    int next = Math.min(to, from + Math.floorMod(-first, CODES_PER_GROUP));
+    unpack(rows, from, next, shift);
+    byte[] bytes = page;
+    int[] target = codes;
+    int width = bits;
+    int mask = (int) mask();
+    int offset = runOffset + Math.ceilDiv(first, CODES_PER_GROUP) * width;
+    for (; next <= to - CODES_PER_GROUP; next += CODES_PER_GROUP, offset += width) {
+      long group = (long) LONGS.get(bytes, offset);
+      for (int i = 0; i < CODES_PER_GROUP; i++, group >>>= width) {
+        target[next + i] = (int) group & mask;
+      }
+    }
+    unpack(rows, next, to, shift);
   }
 
   private void unpack(int[] rows, int from, int to, int shift) {

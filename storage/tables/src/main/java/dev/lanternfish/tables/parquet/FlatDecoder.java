@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * Reads our own chunks of plain values without NULLs. Any value of their pages can be found by its
  * position, so unlike Trino's decoders it decodes only the wanted rows, and copies each just once.
  */
-abstract sealed class FlatDecoder implements FieldDecoder permits LongDecoder, TextDecoder {
+abstract sealed class FlatDecoder implements FieldDecoder
+    permits CodesDecoder, LongDecoder, TextDecoder {
   @SuppressWarnings("deprecation")
   private static final Set<Encoding> KNOWN =
       Set.of(Encoding.PLAIN, Encoding.PLAIN_DICTIONARY, Encoding.RLE, Encoding.BIT_PACKED);
@@ -67,7 +68,11 @@ abstract sealed class FlatDecoder implements FieldDecoder permits LongDecoder, T
       return Optional.empty();
     }
     if (TextDecoder.reads(field, chunk)) {
-      return Optional.of(new TextDecoder(field, pages, memory.newLocalMemoryContext("entries")));
+      LocalMemoryContext entries = memory.newLocalMemoryContext("entries");
+      return Optional.of(
+          ColumnCursor.yieldsCodes(field, chunk)
+              ? new CodesDecoder(field, pages, entries)
+              : new TextDecoder(field, pages, entries));
     }
     return LongDecoder.reads(field, chunk)
         ? Optional.of(new LongDecoder(field, pages, memory.newLocalMemoryContext("entries")))

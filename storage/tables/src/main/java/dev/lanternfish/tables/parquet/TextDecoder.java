@@ -46,8 +46,7 @@ final class TextDecoder extends FlatDecoder {
 
   static boolean reads(PrimitiveField field, ColumnChunkMetadata chunk) {
     return field.getType() instanceof VarbinaryType
-        && chunk.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BINARY
-        && !ColumnCursor.yieldsCodes(field, chunk);
+        && chunk.getPrimitiveType().getPrimitiveTypeName() == PrimitiveTypeName.BINARY;
   }
 
   @Override
