@@ -24,7 +24,6 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.CallSite;
-import dev.lanternfish.core.model.Confidence;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
@@ -110,6 +109,7 @@ final class SiteCaller implements Lane.Client {
   // Only the loop touches the rest.
   private final Map<Lane.Wire, Lane> lanes = new LinkedHashMap<>();
   private final @Nullable Lane[] laneByShard = new Lane[ShardAssignment.SHARDS];
+  private final DecodedAnswers decoded = new DecodedAnswers();
   private int routesVersion;
   private final Set<Peer> lapsedOwners = new HashSet<>();
   private List<PendingCall> unrouted = new ArrayList<>();
@@ -440,7 +440,7 @@ final class SiteCaller implements Lane.Client {
       case Result.Failure(Answer.Reason reason, String message) ->
           call.answer(new Answer.RowFailure(reason, message), paid);
       case Result.Value(byte[] value) -> {
-        Answer answer = new Answer.Value(Confidence.decode(call.keys.question.shape(), value));
+        Answer answer = decoded.of(call.keys.question.shape(), value);
         HotAnswers hot = services.hotAnswers();
         if (!paid && value.length <= HotAnswers.MAX_VALUE_BYTES && hot.isRepeat(call.key)) {
           hot.keep(liveTally(), task.epoch(), call.key, call.keys.question.size(), answer, source);

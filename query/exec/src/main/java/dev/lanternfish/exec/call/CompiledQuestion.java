@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.call;
 
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.attachment.RowInput;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.Answer;
@@ -19,6 +20,7 @@ import io.airlift.slice.Slice;
 import io.airlift.slice.SliceUtf8;
 import io.trino.spi.Page;
 import io.trino.spi.block.Block;
+import io.trino.spi.block.DictionaryBlock;
 import io.trino.spi.block.RunLengthEncodedBlock;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +34,13 @@ import org.jspecify.annotations.Nullable;
 
 /** One ask, compiled: which rows need it and with what arguments, and its columns of answers. */
 final class CompiledQuestion {
+  /** A row's answer is compared with so many of the latest others, to share their entry. */
+  private static final int LATEST_ANSWERS = 16;
+
+  /** What an answer puts in its ask's two columns. */
+  private record Entry(
+      @Nullable Answer answer, @Nullable Object value, @Nullable String reason, long bytes) {}
+
   private final CallSite site;
   private final int column;
   private final Selector arguments;
@@ -144,26 +153,54 @@ final class CompiledQuestion {
         : Values.read(type, block, position);
   }
 
-  /** Sets this ask's two columns of a wide page. A row that made no call has a null answer. */
+  /**
+   * Sets this ask's two columns of a wide page. A row that made no call has a null answer. Rows
+   * with one label mostly share one object, and their column then holds it only once.
+   */
   void fill(Block[] wide, List<@Nullable Answer> answers) {
-    List<@Nullable Object> values = new ArrayList<>(answers.size());
-    List<@Nullable String> reasons = new ArrayList<>(answers.size());
-    for (Answer answer : answers) {
-      Object value = answer instanceof Answer.Value found ? found.value() : null;
-      String mark = guesser != null && guesser.gave(answer) ? CallSite.FROM_PROXY : null;
-      if (value instanceof Confidence(Object bare, float probability)) {
-        value = bare;
-        mark = site.model().source() + " " + probability;
+    List<Entry> entries = new ArrayList<>();
+    int[] ids = new int[answers.size()];
+    for (int row = 0; row < ids.length; row++) {
+      ids[row] = findOrAdd(answers.get(row), entries);
+      Entry entry = entries.get(ids[row]);
+      if (entry.value != null) {
+        room.observe(entry.bytes);
       }
-      if (value != null) {
-        room.observe(AnswerRoom.sizeOf(value));
-      }
-      answered += answer == null ? 0 : 1;
-      values.add(value);
-      reasons.add(answer instanceof Answer.RowFailure failure ? describe(failure) : mark);
+      answered += entry.answer == null ? 0 : 1;
     }
-    wide[column] = Values.block(site.function().resultType(), values);
-    wide[column + 1] = Values.block(SqlType.TEXT, reasons);
+    wide[column] =
+        column(site.function().resultType(), Lists.transform(entries, Entry::value), ids);
+    wide[column + 1] = column(SqlType.TEXT, Lists.transform(entries, Entry::reason), ids);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing long answers would cost more than it saves.
+  private int findOrAdd(@Nullable Answer answer, List<Entry> entries) {
+    for (int id = entries.size() - 1; id >= Math.max(0, entries.size() - LATEST_ANSWERS); id--) {
+      if (entries.get(id).answer == answer) {
+        return id;
+      }
+    }
+    entries.add(entryOf(answer));
+    return entries.size() - 1;
+  }
+
+  private Entry entryOf(@Nullable Answer answer) {
+    Object value = answer instanceof Answer.Value found ? found.value() : null;
+    String mark = guesser != null && guesser.gave(answer) ? CallSite.FROM_PROXY : null;
+    if (value instanceof Confidence(Object bare, float probability)) {
+      value = bare;
+      mark = site.model().source() + " " + probability;
+    }
+    return new Entry(
+        answer,
+        value,
+        answer instanceof Answer.RowFailure failure ? describe(failure) : mark,
+        value == null ? 0 : AnswerRoom.sizeOf(value));
+  }
+
+  private static Block column(SqlType type, List<?> entries, int[] ids) {
+    Block values = Values.block(type, entries);
+    return entries.size() == ids.length ? values : DictionaryBlock.create(ids.length, values, ids);
   }
 
   static String describe(Answer.RowFailure failure) {
