@@ -1,11 +1,13 @@
 package dev.lanternfish.gateway.api;
 
 import com.google.common.primitives.Ints;
+import dev.lanternfish.core.Spool;
 import dev.lanternfish.core.model.Answer.Reason;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Result;
 import dev.lanternfish.gateway.provider.TokenUsage;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 
@@ -16,9 +18,12 @@ import java.util.List;
  * sent, and is not checked.
  *
  * @param isChat whether the server may have a cache, whose tokens it may leave out of its count
- * @param leastTokens what every count of the request's whole texts reaches
+ * @param tokensByLength a count that clears the request, whatever its words
+ * @param words of those of its texts that are not among the uncounted
+ * @param uncounted texts whose words matter only if the reply counts fewer tokens than that. They
+ *     are too short to wait on disk, so their calls hold them anyway.
  */
-record CutInputs(boolean isChat, long leastTokens) {
+record CutInputs(boolean isChat, long tokensByLength, long words, List<byte[]> uncounted) {
   /** A lower count is no cut, but a gateway that does not really count. */
   private static final int SMALLEST_EMBEDDING_CONTEXT = 120;
 
@@ -60,19 +65,36 @@ record CutInputs(boolean isChat, long leastTokens) {
 
   private static CutInputs of(Model model, boolean isChat, List<byte[]> texts) {
     if (model.maxInputBytes() > 0) {
-      return new CutInputs(isChat, 0);
+      return new CutInputs(isChat, 0, 0, List.of());
     }
     long bytes = 0;
     for (byte[] text : texts) {
       bytes += text.length;
     }
-    long least = bytes / MOST_BYTES_PER_TOKEN;
-    if (least > smallestContext(isChat)) {
-      // Bytes alone would not do, since one token can hold a whole line of spaces or dashes.
-      long words = texts.stream().mapToLong(WordCount::of).sum();
-      least = Math.min(least, (long) (words * LEAST_TOKENS_PER_WORD));
+    long tokensByLength = bytes / MOST_BYTES_PER_TOKEN;
+    if (tokensByLength <= smallestContext(isChat)) {
+      return new CutInputs(isChat, tokensByLength, 0, List.of());
     }
-    return new CutInputs(isChat, least);
+    long words = 0;
+    List<byte[]> uncounted = new ArrayList<>(texts.size());
+    for (byte[] text : texts) {
+      if (text.length < Spool.WORTHWHILE_BYTES) {
+        uncounted.add(text);
+      } else {
+        words += WordCount.of(text);
+      }
+    }
+    return new CutInputs(isChat, tokensByLength, words, uncounted);
+  }
+
+  /** What every count of the request's whole texts reaches. */
+  private long leastTokens() {
+    if (tokensByLength <= smallestContext(isChat)) {
+      return tokensByLength;
+    }
+    // Bytes alone would not do, since one token can hold a whole line of spaces or dashes.
+    long allWords = words + uncounted.stream().mapToLong(WordCount::of).sum();
+    return Math.min(tokensByLength, (long) (allWords * LEAST_TOKENS_PER_WORD));
   }
 
   /**
@@ -83,6 +105,10 @@ record CutInputs(boolean isChat, long leastTokens) {
   Outcome check(Outcome outcome, boolean countsNoInput) {
     TokenUsage usage = outcome.usage();
     long counted = countsNoInput ? 0 : usage.inputTokens();
+    if (counted >= tokensByLength) {
+      return outcome;
+    }
+    long leastTokens = leastTokens();
     // A cache can make a chat reply's count as small as any, so only a probe shows a false count.
     if (counted >= leastTokens
         || leastTokens <= smallestContext(isChat)
