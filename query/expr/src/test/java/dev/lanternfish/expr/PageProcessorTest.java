@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Random;
+import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -55,6 +56,22 @@ class PageProcessorTest {
     Block texts = Values.block(SqlType.TEXT, Arrays.asList("7", "x", null, "0"));
     assertThat(evaluate(guarded, texts)).containsExactly(true, false, null, false);
     assertThat(evaluate(chosen, texts)).containsExactly(7L, -1L, -1L, 0L);
+  }
+
+  /**
+   * A view's sample, and one that a user has seeded, must stay the same from release to release.
+   */
+  @Test
+  void aDrawIsTheFirstOfItsSeedsGenerator() {
+    List<Long> positions = new Random(1).longs(1_000).boxed().toList();
+    Expr draw =
+        Functions.call(
+            "sample_draw",
+            List.of(new Expr.Constant(SqlType.BIGINT, -7L), new Expr.ColumnRef(0, SqlType.BIGINT)));
+
+    assertThat(evaluate(draw, Values.block(SqlType.BIGINT, positions)))
+        .isEqualTo(
+            positions.stream().map(at -> new SplittableRandom(at - 7).nextDouble()).toList());
   }
 
   @Test

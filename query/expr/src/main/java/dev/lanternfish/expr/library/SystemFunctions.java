@@ -15,7 +15,6 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
-import java.util.SplittableRandom;
 import java.util.UUID;
 
 /** Functions about the statement itself, and those that only the binder calls. */
@@ -90,11 +89,17 @@ final class SystemFunctions {
     long[] positions = batch.argument(1).longs();
     long[] draws = new long[batch.size()];
     for (int row = 0; row < draws.length; row++) {
-      draws[row] =
-          Double.doubleToRawLongBits(
-              new SplittableRandom(streams[row] + positions[row]).nextDouble());
+      draws[row] = Double.doubleToRawLongBits(firstDraw(streams[row] + positions[row]));
     }
     return batch.result(draws);
+  }
+
+  /** The first double of a SplitMix64 generator, without making one for each row of a table. */
+  private static double firstDraw(long seed) {
+    long bits = seed + 0x9E3779B97F4A7C15L;
+    bits = (bits ^ bits >>> 30) * 0xBF58476D1CE4E5B9L;
+    bits = (bits ^ bits >>> 27) * 0x94D049BB133111EBL;
+    return ((bits ^ bits >>> 31) >>> 11) * 0x1p-53;
   }
 
   /** Moves to the next unit where the figure would reach 10,240, as PostgreSQL does. */
