@@ -71,6 +71,7 @@ final class Night {
   }
 
   private void work(long stored) throws Exception {
+    var scans = new Repeaters(rig, "analyst0", settings.scans);
     var analysts = new Analysts(rig, settings.analysts, ANALYSTS_PAUSE, OTHER_QUESTIONS);
     settings.announce("Submitting the jobs");
     var nodes = new NodeWatch(rig);
@@ -87,7 +88,7 @@ final class Night {
     Future<Double> feed = start(() -> feeder.run(rig::connectToAny, settings.writers, job::isDone));
     Future<?> progress = start(() -> printProgress(analysts, scanned, List.of(job, second)));
     var faults = new NightFaults(rig, pool, settings.faults, this::shareOfCallsMade);
-    var scans = new Repeaters(rig, "analyst0", settings.scans, largeScan, Duration.ZERO);
+    scans.start(largeScan, Duration.ZERO);
 
     Duration elapsed;
     PoolCounts atCommit;

@@ -43,10 +43,19 @@ final class Repeaters implements AutoCloseable {
 
   Repeaters(Rig rig, String user, int count, Question question, Duration pause)
       throws SQLException {
+    this(rig, user, count);
+    start(question, pause);
+  }
+
+  /** Only logs the sessions in, so that they can all {@link #start} at one moment. */
+  Repeaters(Rig rig, String user, int count) throws SQLException {
     connector = () -> rig.connect(user, Analysts.PASSWORD);
     for (int i = 0; i < count; i++) {
       sessions.add(connector.connect());
     }
+  }
+
+  void start(Question question, Duration pause) {
     List.copyOf(sessions)
         .forEach(sql -> loops.add(threads.submit(() -> repeat(sql, question, pause))));
   }
