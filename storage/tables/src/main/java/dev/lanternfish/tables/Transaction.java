@@ -43,6 +43,12 @@ public final class Transaction implements AutoCloseable {
   /** A group writes its files' manifest again at each lost race. */
   private static final int MOST_FILES_TO_GROUP = 32;
 
+  /**
+   * More files are grouped if their descriptions take no more than this. Outside a group, appends
+   * that lose races write their snapshots again in turn, while all other commits wait.
+   */
+  private static final long MOST_BYTES_TO_GROUP = 256 << 10;
+
   /** A point to which the transaction can be rolled back. */
   public static final class Savepoint {
     private final StagedChanges.Mark mark;
@@ -231,13 +237,19 @@ public final class Transaction implements AutoCloseable {
       relyOnColumns(name);
       deferred = new Deferred(name, files);
       if (names.forJob()
-          || files.size() > MOST_FILES_TO_GROUP
+          || !fitInAGroup(files)
           || change.reliance() == Reliance.ROWS
           || change.absence().isLookingUp()
           || staged.hasEditedTables()) {
         stageDeferred();
       }
     }
+  }
+
+  private static boolean fitInAGroup(List<WrittenFile> files) {
+    return files.size() <= MOST_FILES_TO_GROUP
+        || files.stream().mapToLong(file -> file.description().length()).sum()
+            <= MOST_BYTES_TO_GROUP;
   }
 
   /** Whether it has appended rows that {@link #catalog} does not show yet. */

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -15,6 +16,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -38,14 +40,18 @@ class AppendGroupsTest {
 
   /** Returns once the commit waits for its group. It is refused if another has claimed the key. */
   private CompletableFuture<CatalogSnapshot> enqueue(long id, String key) {
+    return enqueue(List.of(row(id)), key);
+  }
+
+  private CompletableFuture<CatalogSnapshot> enqueue(List<List<Object>> rows, String key) {
     Transaction transaction = one.tables.begin();
-    one.insert(transaction, List.of(row(id)));
+    one.insert(transaction, rows);
     transaction.update(
         catalog -> {
           if (catalog.contains(key)) {
             throw new ConflictException(key);
           }
-          return Change.NONE.put(key, id);
+          return Change.NONE.put(key, true);
         });
     var outcome = new CompletableFuture<CatalogSnapshot>();
     Thread thread =
@@ -95,6 +101,23 @@ class AppendGroupsTest {
 
     assertThat(late.getFirst().join().version()).isEqualTo(before + 2);
     assertThat(new Warehouse(store).read()).containsExactlyInAnyOrder(row(0L), row(1L), row(2L));
+  }
+
+  @Test
+  void appendsOfAHundredFilesEachShareOneSnapshot() {
+    one.create("id", column("id", SqlType.BIGINT));
+    List<List<Object>> rows = LongStream.range(0, 300).mapToObj(id -> row(id)).toList();
+    List<CompletableFuture<CatalogSnapshot>> outcomes = new ArrayList<>();
+    beforeEntries.add(
+        () ->
+            Lists.partition(rows, 100)
+                .forEach(some -> outcomes.add(enqueue(some, "key " + some.getFirst()))));
+
+    one.insert(List.of(row(-1L)));
+    outcomes.forEach(CompletableFuture::join);
+
+    assertThat(one.table().metadata().lastSequenceNumber()).isEqualTo(2);
+    assertThat(new Warehouse(store).read()).hasSize(301).containsAll(rows);
   }
 
   @Test

@@ -41,6 +41,7 @@ import org.apache.iceberg.expressions.Projections;
 import org.apache.iceberg.expressions.ResidualEvaluator;
 import org.apache.iceberg.expressions.StrictMetricsEvaluator;
 import org.apache.iceberg.types.Types;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the files of our own tables, where each delete file names its data file. Manifests are
@@ -57,6 +58,17 @@ public final class ManifestIndex {
     /** What a data file weighs, with its location and partition. */
     int columns() {
       return 2 + schema.fields().size();
+    }
+
+    /** Leaves out the schema, whose hash would be computed anew for each manifest and query. */
+    @Override
+    public int hashCode() {
+      return manifest.hashCode();
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      return other instanceof Key key && manifest.equals(key.manifest) && schema.equals(key.schema);
     }
   }
 

@@ -160,7 +160,9 @@ public final class TableScanner implements Scanner {
             && IntStream.rangeClosed(1, JUDGED_MANIFESTS)
                 .mapToObj(i -> all.get(i * all.size() / (JUDGED_MANIFESTS + 1)))
                 .allMatch(
-                    each -> each.files().get().count() >= NEARLY_ALL * each.summary().files()));
+                    each ->
+                        each.isReadWhole().getAsBoolean()
+                            || each.files().get().count() >= NEARLY_ALL * each.summary().files()));
   }
 
   @Override

@@ -2,14 +2,15 @@ package dev.lanternfish.bench.job;
 
 import static com.google.common.collect.ImmutableMultiset.toImmutableMultiset;
 
+import com.google.common.base.Stopwatch;
 import com.google.common.collect.ConcurrentHashMultiset;
 import com.google.common.collect.Lists;
 import com.google.common.collect.Multiset;
+import com.google.common.util.concurrent.Futures;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.bench.job.AnalystQuestion.Kind;
 import dev.lanternfish.bench.session.RetryingSession;
 import dev.lanternfish.cli.demo.Sql;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
@@ -18,7 +19,6 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutionException;
@@ -37,14 +37,12 @@ final class Analysts {
 
   private static final int STATEMENTS_A_COMMIT = 50;
 
-  /** A login waits for the store, so a thousand in turn would take minutes. */
-  private static final int LOGINS_AT_ONCE = 20;
-
   /**
    * @param seconds retries included
    * @param accuracy see {@link AnalystQuestion#ask}
    * @param failures the SQLSTATE of each attempt that failed
-   * @param steps the seconds that its coordinator has accounted for, see {@link TimeNotice}
+   * @param steps the seconds that its coordinator has accounted for, see {@link TimeNotice}, and
+   *     those of failed tries and of logging in again
    */
   record Query(
       Instant start,
@@ -109,36 +107,64 @@ final class Analysts {
   private final List<Future<?>> users = new ArrayList<>();
 
   static void createUsers(Rig rig, int count) throws SQLException {
+    int existing;
     try (Sql sql = rig.connect()) {
-      int existing =
-          (int) sql.number("SELECT count(*) FROM pg_roles WHERE rolname LIKE 'analyst%'");
-      runForEach(
-          sql,
-          IntStream.range(existing, count),
-          i ->
-              "CREATE USER analyst%1$d PASSWORD '%2$s'; GRANT SELECT ON tickets TO analyst%1$d; GRANT USAGE ON MODEL small TO analyst%1$d"
-                  .formatted(i, PASSWORD));
+      existing = (int) sql.number("SELECT count(*) FROM pg_roles WHERE rolname LIKE 'analyst%'");
     }
+    runForEach(
+        rig,
+        IntStream.range(existing, count),
+        i ->
+            "CREATE USER analyst%1$d PASSWORD '%2$s'; GRANT SELECT ON tickets TO analyst%1$d; GRANT USAGE ON MODEL small TO analyst%1$d"
+                .formatted(i, PASSWORD));
   }
 
   /** Deals them out to resource groups of these weights. */
-  static void divideIntoGroups(Sql sql, int count, int[] weights) throws SQLException {
-    var existing = sql.rows("SELECT name FROM system.resource_groups");
-    for (int i = 0; i < weights.length; i++) {
-      if (!existing.contains(List.of("team" + i))) {
-        sql.run("CREATE RESOURCE GROUP team%d WITH (weight = %d)".formatted(i, weights[i]));
+  static void divideIntoGroups(Rig rig, int count, int[] weights) throws SQLException {
+    try (Sql sql = rig.connect()) {
+      var existing = sql.rows("SELECT name FROM system.resource_groups");
+      for (int i = 0; i < weights.length; i++) {
+        if (!existing.contains(List.of("team" + i))) {
+          sql.run("CREATE RESOURCE GROUP team%d WITH (weight = %d)".formatted(i, weights[i]));
+        }
       }
     }
     runForEach(
-        sql,
+        rig,
         IntStream.range(0, count),
         i -> "ALTER USER analyst%d SET resource_group = team%d".formatted(i, i % weights.length));
   }
 
-  private static void runForEach(Sql sql, IntStream users, IntFunction<String> statement)
+  /** Each statement waits for a read of the catalog, which sessions side by side share. */
+  private static void runForEach(Rig rig, IntStream users, IntFunction<String> statement)
       throws SQLException {
-    for (var some : Lists.partition(users.mapToObj(statement).toList(), STATEMENTS_A_COMMIT)) {
-      sql.run(String.join("; ", some));
+    sideBySide(
+        Lists.partition(users.mapToObj(statement).toList(), STATEMENTS_A_COMMIT),
+        some -> {
+          try (Sql sql = rig.connect()) {
+            sql.run(String.join("; ", some));
+          }
+        });
+  }
+
+  interface Task<T> {
+    void run(T item) throws SQLException, InterruptedException;
+  }
+
+  static <T> void sideBySide(List<T> items, Task<T> task) throws SQLException {
+    List<Future<?>> runs = new ArrayList<>();
+    try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      for (T item : items) {
+        runs.add(
+            threads.submit(
+                () -> {
+                  task.run(item);
+                  return true;
+                }));
+      }
+    }
+    for (Future<?> run : runs) {
+      Futures.getChecked(run, SQLException.class);
     }
   }
 
@@ -158,19 +184,7 @@ final class Analysts {
       sessions.add(
           new RetryingSession(() -> TimeNotice.askFor(rig.connect(user, PASSWORD)), retried));
     }
-    for (List<RetryingSession> some : Lists.partition(sessions, LOGINS_AT_ONCE)) {
-      for (Future<?> login :
-          threads.invokeAll(
-              some.stream()
-                  .<Callable<Connection>>map(each -> () -> each.call(Sql::connection))
-                  .toList())) {
-        try {
-          login.get();
-        } catch (ExecutionException e) {
-          throw new SQLException("an analyst could not log in", e.getCause());
-        }
-      }
-    }
+    sideBySide(sessions, session -> session.call(Sql::connection));
     sessions.forEach(session -> users.add(threads.submit(() -> work(session))));
   }
 
@@ -201,14 +215,19 @@ final class Analysts {
         var question = AnalystQuestion.random(rig.job, kind);
         List<String> failures = new ArrayList<>();
         Map<String, Double> steps = new HashMap<>();
+        Stopwatch clock = Stopwatch.createStarted();
         double accuracy =
             session.call(
                 sql -> {
+                  if (!failures.isEmpty()) {
+                    steps.merge("login", lap(clock), Double::sum);
+                  }
                   try {
                     return question.ask(
                         new Sql(sql.connection(), notice -> TimeNotice.add(notice, steps)));
                   } catch (SQLException e) {
                     failures.add(String.valueOf(e.getSQLState()));
+                    steps.merge("failed_tries", lap(clock), Double::sum);
                     throw e;
                   }
                 });
@@ -217,6 +236,12 @@ final class Analysts {
       }
     }
     return true;
+  }
+
+  private static double lap(Stopwatch clock) {
+    double seconds = clock.elapsed().toNanos() / 1e9;
+    clock.reset().start();
+    return seconds;
   }
 
   private Kind randomKind() {

@@ -4,7 +4,6 @@ import static com.google.common.base.Preconditions.checkArgument;
 
 import com.google.common.base.Stopwatch;
 import dev.lanternfish.bench.job.NightFaults.Fault;
-import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.server.NodeMemory;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -139,9 +138,7 @@ public final class NightBench implements Callable<Integer> {
     EarlierNights.storeUnrelatedAnswers(rig, millions * 1_000_000L);
     announce("Creating %,d analysts".formatted(analysts));
     Analysts.createUsers(rig, analysts);
-    try (Sql sql = rig.connect()) {
-      Analysts.divideIntoGroups(sql, analysts, GROUP_WEIGHTS);
-    }
+    Analysts.divideIntoGroups(rig, analysts, GROUP_WEIGHTS);
     announce("Prepared");
   }
 

@@ -9,6 +9,9 @@ import dev.lanternfish.server.NodeMemory;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -77,11 +80,15 @@ public final class StormsBench implements Callable<Integer> {
       try {
         during("warming up", users, () -> {});
         during("calm", users, () -> {});
-        during("logins", users, () -> logIn(rig, threads));
+        during("logins", users, () -> logIn(rig));
         var scan = Repeaters.largeScan(rig.job.tickets());
         try (var _ = new Repeaters(rig, "analyst0", scans, scan, Duration.ZERO)) {
           during("scans begin", users, () -> {});
           during("scans go on", users, () -> {});
+          if (options.coordinators > 1) {
+            during("the leader dies", users, () -> killLeader(rig));
+            during("afterwards", users, () -> {});
+          }
         }
       } finally {
         done.set(true);
@@ -111,23 +118,26 @@ public final class StormsBench implements Callable<Integer> {
     }
   }
 
-  private void logIn(Rig rig, ExecutorService threads) throws Exception {
+  private void logIn(Rig rig) throws SQLException {
     var times = new Timings("a login and its first statement");
-    for (Future<Sql> session :
-        threads.invokeAll(
-            IntStream.range(0, logins)
-                .<Callable<Sql>>mapToObj(i -> () -> logIn(rig, "analyst" + i % analysts, times))
-                .toList())) {
-      session.get().close();
-    }
+    List<Sql> sessions = Collections.synchronizedList(new ArrayList<>());
+    long start = System.nanoTime();
+    Analysts.sideBySide(
+        IntStream.range(0, logins).mapToObj(i -> "analyst" + i % analysts).toList(),
+        user -> {
+          sessions.add(TimeNotice.askFor(rig.connect(user, Analysts.PASSWORD)));
+          times.add((System.nanoTime() - start) / 1e9);
+        });
+    Analysts.sideBySide(sessions, Sql::close);
     times.print();
   }
 
-  private static Sql logIn(Rig rig, String user, Timings times) throws SQLException {
-    long start = System.nanoTime();
-    Sql sql = TimeNotice.askFor(rig.connect(user, Analysts.PASSWORD));
-    times.add((System.nanoTime() - start) / 1e9);
-    return sql;
+  private static void killLeader(Rig rig) throws Exception {
+    if (rig.isLocal()) {
+      rig.firstNode("WHERE keeper").process().orElseThrow().destroyForcibly();
+    } else {
+      System.out.println("  Kill it now.");
+    }
   }
 
   /** Prints the waits of the queries that ended in a phase. */

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 
 /** Reads the notices of {@code SET report_time = on}, and sums them up. */
 final class TimeNotice {
-  /** The network, the client's own delays, and tries that failed. */
+  /** The network, the client's own delays, and the wait to be read. */
   private static final String OUTSIDE = "outside";
 
   private static final Pattern STEP = Pattern.compile("[:,] ([a-z_]+) (\\d+)");
