@@ -175,8 +175,7 @@ public record SampledStatistics(StatisticsSource source, StatementContext contex
         yield weight * expansion.weight();
       }
       case Rel.Scan scan
-          when !(scan.source() instanceof ScanSource.Coordinator)
-              && scan.variables().containsAll(needed) ->
+          when scan.variables().containsAll(needed) ->
           source.sample(
               Rels.toScan(scan, needed, condition), select(needed, condition, values, output));
       default -> Double.NaN;

@@ -36,7 +36,7 @@ public final class SecretViews {
     return IndexMarks.allNodes(plan).filter(SecretViews::isSecret).anyMatch(IndexMarks::measures);
   }
 
-  private static boolean isSecret(Rel node) {
+  public static boolean isSecret(Rel node) {
     return node instanceof Rel.Barrier view && view.secret();
   }
 

@@ -93,7 +93,7 @@ public final class TrackedStatement {
   private volatile Function<CallSite, CallStats> batchedAt = _ -> CallStats.ZERO;
   private volatile long rows;
   private volatile boolean acted;
-  private volatile boolean hidesRows;
+  private volatile boolean hidesRows; private volatile boolean readsHidingView;
   private volatile boolean cached;
   private volatile boolean awaitsAnother;
   private volatile CompletableFuture<Boolean> recordKept = CompletableFuture.completedFuture(true);
@@ -229,7 +229,17 @@ public final class TrackedStatement {
     hidesRows = true;
   }
 
-  public boolean hidesRows() {
+  /** As {@link #hideRows}, where a view does so and not just a policy. */
+public void hideRowsBehindView() {
+  hideRows();
+  readsHidingView = true;
+}
+
+public boolean readsHidingView() {
+  return readsHidingView;
+}
+
+public boolean hidesRows() {
     return hidesRows;
   }
 

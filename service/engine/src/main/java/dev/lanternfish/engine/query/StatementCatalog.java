@@ -452,7 +452,7 @@ public final class StatementCatalog implements BinderCatalog {
     if (scope.system().table(view.name()).isPresent()) {
       return;
     }
-    scope.tracked().hideRows();
+    scope.tracked().hideRowsBehindView();
     if (!ViewCalls.seeOnlyWhatIsShown(
         new ColumnPrivileges(scope, entry(view.name())).shownOf(rows),
         this::isLocationOpenToUser)) {
