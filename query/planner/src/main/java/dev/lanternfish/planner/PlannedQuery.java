@@ -38,8 +38,8 @@ public final class PlannedQuery {
   private final Supplier<Estimator> sampling;
   private final BiFunction<Phase, UnaryOperator<Rel>, PlannedQuery> resume;
 
-/** Whether {@link #report} may be shown, though rows are hidden. */
-private boolean pricesVisibleRows;
+  /** Whether {@link #report} may be shown, though rows are hidden. */
+  private boolean pricesVisibleRows;
 
   PlannedQuery(
       DistributedPlan plan,
@@ -132,7 +132,10 @@ private boolean pricesVisibleRows;
    * @param storedShare says how much of a sample has its answers stored, if it can
    */
   public List<String> explain(StoredShares storedShare) {
-    List<String> calls = text.showsRows() || sites.isEmpty() || pricesVisibleRows ? report.apply(storedShare).estimated() : List.of("Model calls are not estimated, for the same reason.");
+    List<String> calls =
+        text.showsRows() || sites.isEmpty() || pricesVisibleRows
+            ? report.apply(storedShare).estimated()
+            : List.of("Model calls are not estimated, for the same reason.");
     return Stream.concat(text.lines(List.of()).stream(), calls.stream()).toList();
   }
 
@@ -141,14 +144,16 @@ private boolean pricesVisibleRows;
     return withReport(part.report);
   }
 
-  /** As {@link #pricedAs}, for a plan that hides rows and another that reads only the visible ones. */
-PlannedQuery pricedAsVisible(PlannedQuery visible) {
-  PlannedQuery priced = pricedAs(visible);
-  priced.pricesVisibleRows = true;
-  return priced;
-}
+  /**
+   * As {@link #pricedAs}, for a plan that hides rows and another that reads only the visible ones.
+   */
+  PlannedQuery pricedAsVisible(PlannedQuery visible) {
+    PlannedQuery priced = pricedAs(visible);
+    priced.pricesVisibleRows = true;
+    return priced;
+  }
 
-/** The same plan, estimated for a share of its rows that has all those without stored answers. */
+  /** The same plan, estimated for a share of its rows that has all those without stored answers. */
   public PlannedQuery pricedForShare(double share) {
     return withReport(report.andThen(whole -> whole.forShare(Math.min(1, share))));
   }

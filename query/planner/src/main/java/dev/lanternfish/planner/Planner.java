@@ -120,19 +120,29 @@ public final class Planner {
   }
 
   /**
- * The same plan, with prices that rest only on the rows that its barriers give. Its user must be able to read all of those.
- *
- * @param run gives the rows of a plan that makes no call
- */
-public PlannedQuery priceVisibleRows(PlannedQuery plan, StatementContext context, Function<PlannedQuery, List<List<@Nullable Object>>> run) {
-  var visible = new VisibleRows(environment, plan, run);
-  var pipeline = new Pipeline(context, new Estimator(visible), Demand.ALL, smallRows);
-  return visible.plan()
-      .map(open -> new Planner(visible).planFrom(Collections.nCopies(Phase.DECORRELATE.ordinal() + 2, open), null, pipeline))
-      .map(plan::pricedAsVisible).orElse(plan);
-}
+   * The same plan, with prices that rest only on the rows that its barriers give. Its user must be
+   * able to read all of those.
+   *
+   * @param run gives the rows of a plan that makes no call
+   */
+  public PlannedQuery priceVisibleRows(
+      PlannedQuery plan,
+      StatementContext context,
+      Function<PlannedQuery, List<List<@Nullable Object>>> run) {
+    var visible = new VisibleRows(environment, plan, run);
+    var pipeline = new Pipeline(context, new Estimator(visible), Demand.ALL, smallRows);
+    return visible
+        .plan()
+        .map(
+            open ->
+                new Planner(visible)
+                    .planFrom(
+                        Collections.nCopies(Phase.DECORRELATE.ordinal() + 2, open), null, pipeline))
+        .map(plan::pricedAsVisible)
+        .orElse(plan);
+  }
 
-/** Takes the form that lets the query's LIMITs stop more calls. */
+  /** Takes the form that lets the query's LIMITs stop more calls. */
   private PlannedQuery planForLimits(
       Query named, @Nullable WriteTarget target, Pipeline streaming) {
     List<Query> streamed = streaming.finish(List.of(named));

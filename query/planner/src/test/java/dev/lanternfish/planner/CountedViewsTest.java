@@ -40,6 +40,21 @@ class CountedViewsTest {
         .isEqualTo(blind.explain(_ -> OptionalDouble.empty()));
   }
 
+  /** Whether a table is counted depends on its size with the hidden rows, so that must not show. */
+  @Test
+  void aCountAmongManyHiddenRowsDoesNotShow() {
+    PlannedQuery blind =
+        plan(
+            "SELECT a.body FROM tickets a JOIN tickets b USING (customer) WHERE a.id > 5 AND b.id > 7",
+            CountedViewsTest::behindBarriers);
+    for (long visible : List.of(0L, 12L, 100_000L)) {
+      PlannedQuery counted = CountedViews.replan(blind, _ -> Optional.of(visible));
+      assertThat(counted).isNotSameAs(blind);
+      assertThat(counted.explain(_ -> OptionalDouble.empty()))
+          .isEqualTo(blind.explain(_ -> OptionalDouble.empty()));
+    }
+  }
+
   @Test
   void twoLargeSidesAreCountedOnlySoFar() {
     var _ =

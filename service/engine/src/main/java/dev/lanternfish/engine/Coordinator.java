@@ -177,7 +177,10 @@ public final class Coordinator implements Backend, AutoCloseable {
     }
 
     @Override
-    public double sample(Scan scan, Consumer<SourcePage> rows) { if (scan.source() instanceof ScanSource.Coordinator) { return Double.NaN; }
+    public double sample(Scan scan, Consumer<SourcePage> rows) {
+      if (scan.source() instanceof ScanSource.Coordinator) {
+        return Double.NaN;
+      }
       return scan.source() instanceof ScanSource.Remote remote && remote.copy() == null
           ? storage.catalogs().postgres().sample(scan, rows)
           : RowSample.read(storage, scan, rows);

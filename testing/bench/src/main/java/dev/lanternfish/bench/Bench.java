@@ -27,6 +27,7 @@ import dev.lanternfish.bench.job.TokensBench;
 import dev.lanternfish.bench.job.WaitingBench;
 import dev.lanternfish.bench.job.WholeTableBench;
 import dev.lanternfish.bench.sql.EverydayBench;
+import dev.lanternfish.bench.sql.PoliciesBench;
 import dev.lanternfish.bench.sql.SqlBench;
 import dev.lanternfish.bench.sql.VectorBench;
 import dev.lanternfish.bench.storage.AnswersBench;
@@ -73,6 +74,7 @@ import picocli.CommandLine.Command;
       WaitingBench.class,
       SqlBench.class,
       EverydayBench.class,
+      PoliciesBench.class,
       VectorBench.class,
       ClientsBench.class,
       PostgresBench.class,

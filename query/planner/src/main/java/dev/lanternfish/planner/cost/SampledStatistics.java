@@ -7,7 +7,6 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.PageProcessor;
-import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
@@ -174,8 +173,7 @@ public record SampledStatistics(StatisticsSource source, StatementContext contex
                 page -> expansion.expand(page, rows -> onward.accept(SourcePage.create(rows))));
         yield weight * expansion.weight();
       }
-      case Rel.Scan scan
-          when scan.variables().containsAll(needed) ->
+      case Rel.Scan scan when scan.variables().containsAll(needed) ->
           source.sample(
               Rels.toScan(scan, needed, condition), select(needed, condition, values, output));
       default -> Double.NaN;

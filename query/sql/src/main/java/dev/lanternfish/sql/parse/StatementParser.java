@@ -103,6 +103,32 @@ public final class StatementParser {
         .collect(Collectors.toSet());
   }
 
+  /**
+   * Replaces names in an expression that has no subquery, other than those of types and functions.
+   *
+   * @param qualifiers the new text of names before a dot
+   * @param columns that of the others
+   */
+  public static String renameIn(
+      String expression, Map<String, String> qualifiers, Map<String, String> columns) {
+    var text = new StringBuilder(expression);
+    List<Token> tokens = Lexer.tokens(expression);
+    for (int i = tokens.size() - 2; i >= 0; i--) {
+      Token name = tokens.get(i);
+      Token next = tokens.get(i + 1);
+      boolean isType =
+          next.type() == Token.Type.STRING
+              || (i > 0 && (tokens.get(i - 1).is("::") || tokens.get(i - 1).is("as")));
+      if (name.isWordOrName()
+          && !isType
+          && !next.is("(")
+          && (next.is(".") ? qualifiers : columns).get(name.text()) instanceof String now) {
+        text.replace(name.start(), name.end(), now);
+      }
+    }
+    return text.toString();
+  }
+
   /** The whole text as one expression, such as a column's default. */
   public static Expression parseExpression(String sql) {
     StatementParser parser = new StatementParser(sql);

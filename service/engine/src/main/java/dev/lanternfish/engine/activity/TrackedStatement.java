@@ -93,7 +93,8 @@ public final class TrackedStatement {
   private volatile Function<CallSite, CallStats> batchedAt = _ -> CallStats.ZERO;
   private volatile long rows;
   private volatile boolean acted;
-  private volatile boolean hidesRows; private volatile boolean readsHidingView;
+  private volatile boolean hidesRows;
+  private volatile boolean readsHidingView;
   private volatile boolean cached;
   private volatile boolean awaitsAnother;
   private volatile CompletableFuture<Boolean> recordKept = CompletableFuture.completedFuture(true);
@@ -224,22 +225,22 @@ public final class TrackedStatement {
     acted = true;
   }
 
-  /** Notes that it reads a view whose tables its user may not read. */
+  /** Notes that it reads through a policy, or a view whose tables its user may not read. */
   public void hideRows() {
     hidesRows = true;
   }
 
   /** As {@link #hideRows}, where a view does so and not just a policy. */
-public void hideRowsBehindView() {
-  hideRows();
-  readsHidingView = true;
-}
+  public void hideRowsBehindView() {
+    hideRows();
+    readsHidingView = true;
+  }
 
-public boolean readsHidingView() {
-  return readsHidingView;
-}
+  public boolean readsHidingView() {
+    return readsHidingView;
+  }
 
-public boolean hidesRows() {
+  public boolean hidesRows() {
     return hidesRows;
   }
 
@@ -572,13 +573,16 @@ public boolean hidesRows() {
     List<String> lines = new ArrayList<>();
     CallStats samples = CallStats.ZERO;
     Set<List<Object>> withBatches = new HashSet<>();
+    boolean hidden = false;
     for (Run run : runs) {
       if (run.purpose().kind() == Purpose.Kind.SAMPLE) {
         samples =
             run.stats().get().callsBySite().values().stream()
                 .map(CallStats::paidPart)
                 .reduce(samples, CallStats::plus);
-      } else if (!run.aside()) {
+      } else if (!run.aside() && !(hidden && run.plan().showsRows())) {
+        // The plans that then rewrite a table's files would count its hidden rows.
+        hidden = !run.plan().showsRows();
         ExecutionStats stats = run.stats().get();
         Map<Integer, CallStats> calls = new HashMap<>(stats.callsBySite());
         run.plan().plan().callSites().stream()

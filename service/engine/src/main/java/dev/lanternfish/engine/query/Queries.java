@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.query;
 
-import dev.lanternfish.planner.RecallSite;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.CatalogEntry;
@@ -13,6 +12,7 @@ import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.planner.RecallSite;
 import dev.lanternfish.planner.rewrite.RemoteBounds;
 import dev.lanternfish.planner.rewrite.SeedDraws;
 import dev.lanternfish.sql.BinderCatalog;
@@ -256,23 +256,36 @@ public final class Queries {
     return lines;
   }
 
-  /** A view that hides rows also hides columns, which pass its barrier. So only policies are priced. */
-private PlannedQuery withVisiblePrices(PlannedQuery plan) {
-  if (plan.showsRows() || !scope.isUnderPolicies() || plan.plan().callSites().isEmpty() || scope.tracked().readsHidingView() || RecallSite.of(plan).isPresent()) {
-    return plan;
-  }
-  try {
-    return scope.services().planner().priceVisibleRows(plan, scope.context(), part -> collect(part, Purpose.BOOKKEEPING));
-  } catch (SqlException e) {
-    if (!isCausedByData(e)) {
-      throw e;
+  /**
+   * A view that hides rows also hides columns, which pass its barrier. So only policies are priced.
+   */
+  private PlannedQuery withVisiblePrices(PlannedQuery plan) {
+    if (plan.showsRows()
+        || !scope.isUnderPolicies()
+        || plan.plan().callSites().isEmpty()
+        || scope.tracked().readsHidingView()
+        || RecallSite.of(plan).isPresent()) {
+      return plan;
     }
-    scope.tracked().detach();
-    return plan;
+    try {
+      return scope
+          .services()
+          .planner()
+          .priceVisibleRows(plan, scope.context(), part -> collect(part, Purpose.BOOKKEEPING));
+    } catch (SqlException e) {
+      if (!isCausedByData(e)) {
+        throw e;
+      }
+      scope.tracked().detach();
+      return plan;
+    }
   }
-}
 
-private List<String> describe(PlannedQuery plan) { PlannedQuery priced = withVisiblePrices(plan); List<String> lines; try (var _ = scope.tracked().cancellation()) { lines = priced.explain(new StoredAnswers(scope, executions)::share);
+  private List<String> describe(PlannedQuery plan) {
+    PlannedQuery priced = withVisiblePrices(plan);
+    List<String> lines;
+    try (var _ = scope.tracked().cancellation()) {
+      lines = priced.explain(new StoredAnswers(scope, executions)::share);
     }
     // A sample that fails is only left out.
     scope.tracked().checkNotCancelled();

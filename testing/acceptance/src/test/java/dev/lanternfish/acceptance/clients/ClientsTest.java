@@ -46,6 +46,7 @@ class ClientsTest {
         "definitions.sql",
         "view-columns.sql",
         "catalogs.sql",
+        "policies.sql",
         "dbt.sql"
       })
   void psqlPrintsWhatItDoesForPostgres(String script) throws Exception {

@@ -34,6 +34,9 @@ class HiddenRowsTest {
 
   private static final String TIME = "Execution Time.*";
 
+  /** Marks a query that pays for all its calls, so that the gateway's requests are compared too. */
+  private static final String ALL_PAID = " /* all paid */";
+
   /** What the engine says of a statement afterwards. */
   private static final String FIGURES =
       """
@@ -46,7 +49,11 @@ class HiddenRowsTest {
       List.of(
           "SELECT 0, 0, 0, '', 'us' WHERE false",
           "SELECT n, n % 3, 3500 - n * 500, 'REFUSEDROW ' || n, 'us' FROM generate_series(0, 9) n",
-          "SELECT n, nullif(n % 5000, 1), n * 7, repeat('x', n % 90), 'us' FROM generate_series(-9, 40000) n");
+          "SELECT n, nullif(n % 5000, 1), n * 7, repeat('x', n % 90), 'us' FROM generate_series(-9, 40000) n",
+          "SELECT n % 9000, n % 3, n, 'person ' || n % 50, 'us' FROM generate_series(1, 130000) n");
+
+  /** Only one case uses the last world, whose table is large enough to be counted before a join. */
+  private static final int SMALL_WORLDS = WORLDS.size() - 1;
 
   private static final List<String> HIDINGS =
       List.of(
@@ -58,6 +65,28 @@ class HiddenRowsTest {
           "(SELECT *, rank() OVER (ORDER BY region) FROM staff) s WHERE rank = 1",
           "staff GROUP BY id, team, pay, name, region HAVING max(region) = 'eu'",
           "staff ORDER BY region, id LIMIT 12");
+
+  /** Each shows the rows of region eu. */
+  private static final List<String> POLICIES =
+      List.of(
+          "USING (region = 'eu')",
+          "USING (pg_has_role(region, 'member'))",
+          "USING (region IN (TABLE seats))",
+          "USING (NOT EXISTS (SELECT FROM seats s WHERE s.region < lent.region))",
+          "USING (2 / (1 + (region = 'us')::int) = 2)",
+          "USING (true); CREATE POLICY narrow ON lent AS RESTRICTIVE USING (region < 'us')");
+
+  private static final List<String> WRITES =
+      List.of(
+          "UPDATE lent SET pay = 1 / (pay - 3500) RETURNING id",
+          "UPDATE lent SET team = 7 RETURNING 1",
+          "UPDATE lent SET name = ai_summarize(name) WHERE id < 4 RETURNING name",
+          "UPDATE lent SET region = 'us' WHERE id = 3 RETURNING 1",
+          "DELETE FROM lent WHERE 1 / (pay - 3500) < 9 AND id = 2 RETURNING pay",
+          "DELETE FROM lent RETURNING 1",
+          "INSERT INTO lent SELECT id + 100, team, pay, name, region FROM lent RETURNING id",
+          "MERGE INTO lent USING own ON n = id WHEN MATCHED THEN UPDATE SET pay = n WHEN NOT MATCHED AND n < 20 THEN INSERT (id, region) VALUES (n, 'eu') RETURNING n, merge_action()",
+          "MERGE INTO lent USING own ON n = id + 295 WHEN NOT MATCHED BY SOURCE THEN DELETE RETURNING id");
 
   private static final List<String> LAYERS =
       List.of(
@@ -162,6 +191,7 @@ class HiddenRowsTest {
         """
         CREATE USER ana PASSWORD 'secret'; GRANT USAGE ON MODEL small TO ana;
         CREATE TABLE allowed AS SELECT 'eu' AS region;
+        CREATE ROLE eu; GRANT eu TO ana; CREATE TABLE seats AS TABLE allowed; GRANT SELECT ON seats TO eu;
         CREATE TABLE own AS SELECT n FROM generate_series(1, 300) n; GRANT SELECT ON own TO ana;
         CREATE FUNCTION summary_of(t text) RETURNS text LANGUAGE sql STABLE RETURN ai_summarize(t)""");
     for (int world = 0; world < WORLDS.size(); world++) {
@@ -174,6 +204,12 @@ class HiddenRowsTest {
           CREATE TABLE world%1$d.broken (id, pay, word) AS VALUES (1, 50, 'ana'), (2, 100 + 100 * %1$d, 'x' || chr(97 + %1$d));
           CREATE VIEW world%1$d.summaries AS SELECT id, region, note, ai_summarize(note) AS summary FROM world%1$d.staff"""
               .formatted(world, WORLDS.get(world)));
+      admin.run(
+          """
+          CREATE SCHEMA policed%1$d; GRANT USAGE ON SCHEMA policed%1$d TO ana;
+          CREATE TABLE policed%1$d.lent AS SELECT id, team, pay, name, region FROM world%1$d.staff;
+          ALTER TABLE policed%1$d.lent ENABLE ROW LEVEL SECURITY; GRANT ALL ON policed%1$d.lent TO ana"""
+              .formatted(world));
     }
     ana = new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "ana", "secret"));
     // All worlds then find the same answers stored.
@@ -221,6 +257,52 @@ class HiddenRowsTest {
     } else {
       assertThat(sameInAllWorlds(TELLING_CALLS.get(kind - OPEN_CALLS.size()), "TABLE lent"))
           .contains("error 42501", "CREATE MATERIALIZED VIEW");
+    }
+  }
+
+  static IntStream policySeeds() {
+    return IntStream.range(0, Math.max(SEEDS / 3, QUERIES.size() + WRITES.size()));
+  }
+
+  @ParameterizedTest
+  @MethodSource("policySeeds")
+  void tablesThatDifferOnlyInRowsThatAPolicyHidesLookTheSame(int seed) throws Exception {
+    var random = new Random(seed * 7919L);
+    List<String> statements = Stream.concat(QUERIES.stream(), WRITES.stream()).toList();
+    String statement = statements.get(seed % statements.size());
+    chooseSettings(seed, random);
+    ana.run("RESET default_transaction_read_only");
+    assertThat(sameUnderPolicy(pick(POLICIES, random), statement, SMALL_WORLDS))
+        .doesNotContainPattern(statement.contains("'us'") ? "permission denied" : "error (42|0A)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT a.id, ai_summarize(b.name) FROM lent a JOIN lent b ON a.team = b.id",
+        "SELECT count(*) FROM lent a WHERE pay IN (SELECT pay FROM lent WHERE ai_filter(name, 'Is it?'))"
+      })
+  void norDoOverAHundredThousandHiddenRowsShow(String join) throws Exception {
+    String query = join + ALL_PAID;
+    ana.run("RESET ALL; SET model_hedging = off; SET progress_interval = 0; SET model_cache = off");
+    String view = "SELECT id, team, pay, name FROM staff WHERE region = 'eu'";
+    assertThat(sameInWorlds(WORLDS.size(), view, world -> lend(world, view), query))
+        .doesNotContain("error");
+    assertThat(sameUnderPolicy(POLICIES.get(1), query, WORLDS.size()))
+        .contains("Estimated model calls")
+        .containsPattern("requests: [1-9]")
+        .doesNotContain("error");
+  }
+
+  @Test
+  void anErrorInAPolicyTellsNothingOfItsRow() throws Exception {
+    ana.run("RESET ALL; SET progress_interval = 0");
+    for (int world : List.of(1, 2)) {
+      police(world, "USING (region = 'eu' OR name::int > 0)");
+      for (String guess : List.of("= 3500", "= 1000", "< -99")) {
+        assertFails(ana, "SELECT id FROM lent WHERE pay " + guess, "22P02")
+            .hasMessageContaining("details are withheld");
+      }
     }
   }
 
@@ -336,12 +418,34 @@ class HiddenRowsTest {
     }
   }
 
-  /** All that the reader sees of a query and its plans, which must not differ between worlds. */
+  private interface World {
+    void enter(int number) throws SQLException;
+  }
+
   private static String sameInAllWorlds(String view, String query) throws SQLException {
+    return sameInWorlds(SMALL_WORLDS, view, world -> lend(world, view), query);
+  }
+
+  private static String sameUnderPolicy(String policy, String query, int worlds)
+      throws SQLException {
+    return sameInWorlds(worlds, policy, world -> police(world, policy), query);
+  }
+
+  private static void police(int world, String policy) throws SQLException {
+    String path = "SET search_path = policed%d, public;".formatted(world);
+    admin.run(
+        path
+            + "DROP POLICY IF EXISTS wide ON lent; DROP POLICY IF EXISTS narrow ON lent; CREATE POLICY wide ON lent "
+            + policy);
+    ana.run(path);
+  }
+
+  /** All that the reader sees of a query and its plans, which must not differ between worlds. */
+  private static String sameInWorlds(int worlds, String view, World setting, String query)
+      throws SQLException {
     List<String> seen = new ArrayList<>();
-    for (int world = 0; world < WORLDS.size(); world++) {
-      admin.run("SET search_path = public, world" + world);
-      lend(view);
+    for (int world = 0; world < worlds; world++) {
+      setting.enter(world);
       String run = query + " /* run " + ++runs + " */";
       seen.add(
           Stream.of(
@@ -349,9 +453,9 @@ class HiddenRowsTest {
                   FIGURES.formatted(Sql.literal(run)),
                   "EXPLAIN " + query,
                   "EXPLAIN ANALYZE " + query)
-              .flatMap(each -> observe(ana, each).stream())
+              .flatMap(each -> observeAndUndo(each).stream())
               .collect(joining("\n"))
-              .replaceAll("world\\d|" + TIME, ""));
+              .replaceAll("(world|policed)\\d|" + TIME, ""));
       assertThat(seen.getLast())
           .as("%s; %s", view, query)
           .isEqualTo(seen.getFirst())
@@ -364,9 +468,32 @@ class HiddenRowsTest {
     return choices.get(random.nextInt(choices.size()));
   }
 
-  private static void lend(String view) throws SQLException {
+  private static void lend(int world, String view) throws SQLException {
+    admin.run("SET search_path = public, world" + world);
     admin.run(
         "DROP VIEW IF EXISTS lent; CREATE VIEW lent AS %s; GRANT SELECT ON lent TO ana"
             .formatted(view));
+  }
+
+  /** Rolls a write back. */
+  private static List<String> observeAndUndo(String statement) {
+    boolean writes = statement.matches("(EXPLAIN ANALYZE )?(INSERT|UPDATE|DELETE|MERGE).*");
+    try {
+
+      long before = cluster.gateway().stats().arrivals;
+      if (writes) {
+        ana.run("BEGIN");
+      }
+      List<String> lines = observe(ana, statement);
+      if (writes) {
+        ana.run("ROLLBACK");
+      }
+      if (statement.contains(ALL_PAID)) {
+        lines.add("requests: " + (cluster.gateway().stats().arrivals - before));
+      }
+      return lines;
+    } catch (SQLException e) {
+      throw new IllegalStateException(e);
+    }
   }
 }

@@ -45,7 +45,9 @@ class JoinedViewsTest {
         CREATE VIEW by_list AS SELECT id, k FROM t WHERE region IN (TABLE allowed);
         CREATE VIEW sealed AS SELECT id, k FROM t WHERE code::int % 2 = 1;
         CREATE VIEW broken AS SELECT id, k FROM t WHERE 1 / (id - 5) < 9;
-        GRANT SELECT ON plain, by_list, sealed, broken TO ana""");
+        CREATE TABLE policed AS TABLE t; CREATE POLICY odd ON policed USING (region = 1);
+        ALTER TABLE policed ENABLE ROW LEVEL SECURITY;
+        GRANT SELECT ON plain, by_list, sealed, broken, policed TO ana""");
     ana = new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "ana", "secret"));
   }
 
@@ -55,6 +57,18 @@ class JoinedViewsTest {
     for (int round = 0; round < 18; round++) {
       String query = JOINS.get(round % JOINS.size()).formatted(side(random), side(random));
       assertThat(ana.rows(query)).as(query).isEqualTo(owner.rows(query));
+    }
+  }
+
+  /** The policy hides 120,000 rows. */
+  @Test
+  void aReaderUnderAPolicyGetsTheViewsRows() throws SQLException {
+    var random = new Random(66);
+    for (String join : JOINS) {
+      String query = join.formatted(side(random), side(random));
+      assertThat(ana.rows(query.replaceAll(String.join("|", VIEWS), "policed")))
+          .as(query)
+          .isEqualTo(owner.rows(query));
     }
   }
 
