@@ -115,6 +115,13 @@ public final class Table {
         : Map.of();
   }
 
+  /** The names of the columns that choose a row's partition. */
+  public List<String> partitioningColumns() {
+    return metadata.spec().fields().stream()
+        .map(field -> metadata.schema().findColumnName(field.sourceId()))
+        .toList();
+  }
+
   /** Whether CREATE TABLE with these options would make a table like this one. */
   public boolean hasOptions(Map<String, String> given) {
     String written = given.getOrDefault(TableEditor.PARTITIONING, "").strip();

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.query;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.collect.Lists;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.ColumnGrants;
@@ -8,12 +10,14 @@ import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -58,6 +62,30 @@ public record ColumnPrivileges(StatementScope scope, RelationEntry relation) {
     Map<String, String> keys = keysByName();
     return (names.isEmpty() ? keys.keySet() : names)
         .stream().map(name -> keys.getOrDefault(name, ColumnGrants.ANY)).map(whole::onColumn);
+  }
+
+  /**
+   * Whoever reads a table must be able to read the columns that partition it. The order of its rows
+   * and the counts in its plans show which rows share a partition.
+   *
+   * @param require fails with 42501 unless the reader may read the column with that key
+   */
+  void requirePartitioning(Consumer<String> require) {
+    if (!(relation.body() instanceof RelationEntry.Stored)) {
+      return;
+    }
+    for (String column : scope.transaction().table(relation).partitioningColumns()) {
+      try {
+        require.accept(requireNonNull(keysByName().get(column)));
+      } catch (SqlException e) {
+        throw e.state() != SqlState.INSUFFICIENT_PRIVILEGE
+            ? e
+            : new SqlException(
+                SqlState.FEATURE_NOT_SUPPORTED,
+                "table %s is partitioned by column %s, so its other columns cannot be read without it: grant that column too, or a materialized view of the others"
+                    .formatted(relation.name(), column));
+      }
+    }
   }
 
   /** A view's query, without the columns that a reader of only some of them is not granted. */

@@ -369,6 +369,9 @@ public final class StatementCatalog implements BinderCatalog {
       return ColumnCheck.NONE;
     }
     require(whole.onColumn(ColumnGrants.ANY));
+    if (privilege == Privilege.SELECT) {
+      columns.requirePartitioning(key -> require(whole.onColumn(key)));
+    }
     List<String> keys = columns.keys();
     return at -> require(whole.onColumn(keys.get(at)));
   }

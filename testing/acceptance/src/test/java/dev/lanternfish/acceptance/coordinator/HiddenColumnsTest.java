@@ -30,7 +30,7 @@ class HiddenColumnsTest {
   private static final String DENIED = "42501";
   private static final String UNSUPPORTED = "0A000";
 
-  /** The hidden columns of each world, which also choose a row's file. */
+  /** The hidden columns of each world. */
   private static final List<String> WORLDS =
       List.of(
           "NULL::int AS pay, NULL::text AS note",
@@ -133,6 +133,38 @@ class HiddenColumnsTest {
       assertThat(seen.getLast()).isEqualTo(seen.getFirst());
     }
     return seen.getFirst();
+  }
+
+  @Test
+  void aPlanDoesNotShowHowAHiddenColumnDividesTheFiles() throws Exception {
+    for (int world = 0; world < WORLDS.size(); world++) {
+      admin.run(
+          """
+          CREATE TABLE world%1$d.parted WITH (partitioning = 'part') AS
+          SELECT n AS id, n / (400 / (1 + 9 * %1$d)) AS part FROM generate_series(0, 399) n;
+          ALTER TABLE world%1$d.parted RENAME part TO band; GRANT SELECT (id), UPDATE (id) ON world%1$d.parted TO ana"""
+              .formatted(world));
+    }
+    for (String query :
+        List.of("SELECT id FROM parted WHERE id = 7", "UPDATE parted SET id = 7 WHERE id = 7")) {
+      assertThat(sameInAllWorlds(query)).startsWith("error 0A000").contains("by column band");
+    }
+    admin.run("GRANT SELECT (band) ON world1.parted TO ana");
+    assertThat(ana.number("SELECT id FROM world1.parted WHERE id = 7")).isEqualTo(7);
+  }
+
+  @Test
+  void aPolicyMayTestAColumnThatItsReaderMayNotRead() throws Exception {
+    admin.run(
+        """
+        CREATE TABLE both_ways AS SELECT n AS id, n % 2 AS secret FROM generate_series(1, 4) n;
+        ALTER TABLE both_ways ENABLE ROW LEVEL SECURITY; CREATE POLICY odd ON both_ways USING (secret = 1);
+        GRANT SELECT (id), UPDATE (id) ON both_ways TO ana""");
+    ana.run("UPDATE both_ways SET id = id * 10 RETURNING id");
+    assertThat(ana.number("SELECT sum(id) FROM both_ways")).isEqualTo(40);
+    assertFails(ana, "SELECT secret FROM both_ways", DENIED);
+    assertFails(ana, "UPDATE both_ways SET id = 1 RETURNING secret", DENIED);
+    assertFails(ana, "UPDATE both_ways SET secret = 1", DENIED);
   }
 
   @Test

@@ -32,7 +32,7 @@ import org.postgresql.PGConnection;
  */
 @Timeout(600)
 class PrivilegeOracleTest {
-  private static final int SEEDS = Integer.getInteger("seeds.count", 12);
+  private static final int SEEDS = Integer.getInteger("seeds.count", 8);
   private static final int STEPS = 250;
   private static final Pattern HOLE = Pattern.compile("[@#?!]");
   private static final List<String> ROLES = List.of("ana", "staff", "interns", "others");

@@ -9,7 +9,9 @@ import dev.lanternfish.cli.demo.Sql;
 import java.sql.DriverManager;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.UnaryOperator;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -21,7 +23,11 @@ class SetRoleTest {
   private static final String DENIED = "42501";
   private static final String UNSUPPORTED = "0A000";
 
-  @AutoClose private static final TestCluster cluster = TestCluster.start(1, 1).withModels(1000);
+  @AutoClose
+  private static final TestCluster cluster =
+      TestCluster.start(1, 1, UnaryOperator.identity(), Map.of("LANTERNFISH_RESULT_CACHE", "8m"))
+          .withModels(1000);
+
   @AutoClose private static Sql admin;
 
   @BeforeAll
@@ -117,6 +123,23 @@ class SetRoleTest {
       assertFails(idle, "SET ROLE staff", DENIED);
       idle.run("RESET ROLE");
       awaitRows(idle, "SELECT current_user", "eve");
+    }
+  }
+
+  @Test
+  void aCachedResultNeedsTheMembershipToo() throws Exception {
+    try (Sql ida = member("ida")) {
+      String query = "SELECT current_user, count(*) FROM notes";
+      await()
+          .atMost(Duration.ofMinutes(1))
+          .untilAsserted(
+              () -> {
+                assertThat(ida.rows(query)).containsExactly(List.of("staff", "5"));
+                assertThat(ida.number("SELECT count(*) FROM system.queries WHERE cached"))
+                    .isPositive();
+              });
+      admin.run("REVOKE staff FROM ida");
+      assertFails(ida, query, DENIED);
     }
   }
 
