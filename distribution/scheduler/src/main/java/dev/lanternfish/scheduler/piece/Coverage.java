@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.piece;
 
+import com.google.common.collect.Multimap;
+import java.util.EnumMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Preconditions;
@@ -16,19 +18,25 @@ import java.util.TreeMap;
  * most one finished piece. For one thread at a time.
  */
 public final class Coverage {
-  /** The units that wait form two lines, which no piece mixes. */
+  /** The units that wait form three lines, which no piece mixes. A unit only ever moves down. */
   public enum Line {
-    /** Never dealt. Their calls are what fills the quota. */
+    /** None of their rows has been asked about. Their calls are what fills the quota. */
     FRESH,
-    /** Dealt before and lost. Most of their answers are stored, so they end soon if kept apart. */
-    LOST
+    /** Their piece was lost while it asked. They have stored answers first, and then new calls. */
+    HALF_ASKED,
+    /** Any other whose piece was lost. Their answers are stored, so they end soon if kept apart. */
+    LOST;
+
+    public boolean precedes(Line other) {
+      return compareTo(other) < 0;
+    }
   }
 
   private final List<Unit> units;
   private final Map<Long, Unit> byId;
   private final BitSet covered = new BitSet();
-  private final BitSet fresh = new BitSet();
-  private final BitSet lost = new BitSet();
+  private final Map<Line, BitSet> waiting = Maps.toMap(List.of(Line.values()), _ -> new BitSet());
+  private final Map<Line, Long> waitingRows = new EnumMap<>(Line.class);
   private final int[] losses;
 
   /** By the position of their first units. */
@@ -38,22 +46,22 @@ public final class Coverage {
   private long coveredRows;
   private long carriedRows;
   private long answers;
-  private long waitingRows;
 
   /**
    * @param recorded by earlier runs, newest first. One is kept if all that it read is still to be
    *     read, and no newer piece has read any of it.
-   * @param dealt how many units earlier runs had dealt
+   * @param begun as the last run saw it
    */
-  public Coverage(List<Unit> units, List<Piece> recorded, int dealt) {
+  public Coverage(List<Unit> units, List<Piece> recorded, Begun begun) {
     this.units = units;
     byId = Maps.uniqueIndex(units, Unit::id);
     losses = new int[units.size()];
     rows = units.stream().mapToLong(Unit::rows).sum();
     recorded.stream().filter(this::fits).forEachOrdered(this::finish);
+    Line[] lines = begun.lines(units.size());
     for (Unit unit : units) {
       if (!covered.get(unit.position())) {
-        enqueue(unit, unit.position() < dealt ? lost : fresh);
+        enqueue(unit, lines[unit.position()]);
       }
     }
   }
@@ -63,13 +71,13 @@ public final class Coverage {
         .allMatch(id -> byId.get(id) instanceof Unit unit && !covered.get(unit.position()));
   }
 
-  private void enqueue(Unit unit, BitSet line) {
-    line.set(unit.position());
-    waitingRows += unit.rows();
+  private void enqueue(Unit unit, Line line) {
+    line(line).set(unit.position());
+    waitingRows.merge(line, unit.rows(), Long::sum);
   }
 
   private BitSet line(Line line) {
-    return line == Line.FRESH ? fresh : lost;
+    return requireNonNull(waiting.get(line));
   }
 
   /** The unit that {@link #take} would give. */
@@ -81,13 +89,13 @@ public final class Coverage {
   public Unit take(Line line) {
     Unit unit = peek(line).orElseThrow();
     line(line).clear(unit.position());
-    waitingRows -= unit.rows();
+    waitingRows.merge(line, -unit.rows(), Long::sum);
     return unit;
   }
 
   /** Takes back the units of a piece that will never finish. */
   public void giveBack(List<Unit> taken, Line line) {
-    taken.forEach(unit -> enqueue(unit, line(line)));
+    taken.forEach(unit -> enqueue(unit, line));
   }
 
   /** Counts a loss against each unit, and returns the most that any of them has had. */
@@ -128,9 +136,19 @@ public final class Coverage {
     return covered.nextClearBit(0);
   }
 
-  /** How many units have been dealt, in this run or before. */
-  public int dealt() {
-    return fresh.isEmpty() ? units.size() : fresh.nextSetBit(0);
+  /**
+   * For the next run, in case this one ends now. It may not find the latest finished pieces.
+   *
+   * @param open the units of the open pieces, by the line that they would go back to
+   */
+  public Begun begun(Multimap<Line, Unit> open) {
+    BitSet halfAsked = (BitSet) line(Line.HALF_ASKED).clone();
+    open.get(Line.HALF_ASKED).forEach(unit -> halfAsked.set(unit.position()));
+    BitSet lost = (BitSet) line(Line.LOST).clone();
+    open.get(Line.LOST).forEach(unit -> lost.set(unit.position()));
+    // Under a LIMIT, no lost unit may come after a fresh one.
+    lost.or(covered.get(0, peek(Line.FRESH).map(Unit::position).orElse(units.size())));
+    return Begun.of(halfAsked, lost);
   }
 
   public long rows() {
@@ -152,6 +170,10 @@ public final class Coverage {
   }
 
   public long waitingRows() {
-    return waitingRows;
+    return waitingRows.values().stream().mapToLong(Long::longValue).sum();
+  }
+
+  public long waitingRows(Line line) {
+    return waitingRows.getOrDefault(line, 0L);
   }
 }

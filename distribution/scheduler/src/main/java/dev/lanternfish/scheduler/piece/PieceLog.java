@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.piece;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import static java.util.Objects.requireNonNullElse;
 
 import com.google.common.collect.ImmutableMap;
@@ -34,27 +35,29 @@ public final class PieceLog {
   private static final int MAX_SEGMENTS = 16;
 
   /**
-   * @param dealt by stage, how many of its units had been given to pieces
+   * @param begun by stage
    * @param outcomes where the job's table of outcomes is saved, with every entry that these pieces
    *     used
    */
-  record Segment(List<Piece> pieces, Map<String, Integer> dealt, List<OutcomeSeries> outcomes) {
-    /** Format 2 has no outcomes. */
+  @JsonIgnoreProperties("dealt")
+  record Segment(List<Piece> pieces, Map<String, Begun> begun, List<OutcomeSeries> outcomes) {
+    /** Format 2 has no outcomes. Formats up to 4 count the units that were dealt instead. */
     Segment {
+      begun = requireNonNullElse(begun, Map.of());
       outcomes = requireNonNullElse(outcomes, List.of());
     }
 
     /** Takes them oldest first. */
     static Segment merging(List<Segment> parts) {
       List<Piece> pieces = new ArrayList<>();
-      Map<String, Integer> dealt = new HashMap<>();
+      Map<String, Begun> begun = new HashMap<>();
       Map<String, OutcomeSeries> outcomes = new LinkedHashMap<>();
       for (Segment part : parts) {
         pieces.addAll(part.pieces);
-        dealt.putAll(part.dealt);
+        begun.putAll(part.begun);
         part.outcomes.forEach(series -> series.mergeInto(outcomes));
       }
-      return new Segment(pieces, dealt, List.copyOf(outcomes.values()));
+      return new Segment(pieces, begun, List.copyOf(outcomes.values()));
     }
   }
 
@@ -105,8 +108,8 @@ public final class PieceLog {
         .toList();
   }
 
-  public int dealt(String stage) {
-    return whole().dealt().getOrDefault(stage, 0);
+  public Begun begun(String stage) {
+    return whole().begun().getOrDefault(stage, Begun.NONE);
   }
 
   public List<OutcomeSeries> outcomes() {
@@ -119,9 +122,9 @@ public final class PieceLog {
 
   /** If it throws, the pieces may or may not count, and may be recorded again. */
   public void record(
-      List<Piece> finished, Map<String, Integer> nowDealt, List<OutcomeSeries> saved) {
+      List<Piece> finished, Map<String, Begun> begun, List<OutcomeSeries> saved) {
     synchronized (writing) {
-      append(new Segment(finished, nowDealt, saved));
+      append(new Segment(finished, begun, saved));
     }
   }
 

@@ -23,24 +23,40 @@ final class Breadth {
   private static final Duration PATIENCE = Duration.ofSeconds(2);
 
   private final double rowsPerSecond;
+  private final int first;
   private int tasks;
-  private long boundNanos = System.nanoTime();
+  private long observedNanos;
+
+  /** For how long its tasks have worked since one last waited for the quota. */
+  private long unboundNanos;
 
   Breadth(Fragment fragment) {
-    List<Ask> asks =
-        fragment
-            .root()
-            .descendants()
-            .flatMap(node -> node instanceof ModelCall call ? call.asks().stream() : Stream.empty())
-            .toList();
-    rowsPerSecond = QuotaRate.rowsPerSecond(asks);
-    tasks =
-        asks.isEmpty()
-            ? Short.MAX_VALUE
-            : Math.clamp(
+    this(asksOf(fragment));
+  }
+
+  private Breadth(List<Ask> asks) {
+    this(QuotaRate.rowsPerSecond(asks), !asks.isEmpty(), System.nanoTime());
+  }
+
+  Breadth(double rowsPerSecond, boolean calls, long now) {
+    this.rowsPerSecond = rowsPerSecond;
+    first =
+        calls
+            ? Math.clamp(
                 (long) Math.ceil(rowsPerSecond / TASK_ROWS_PER_SECOND),
                 FIRST_TASKS,
-                Short.MAX_VALUE);
+                Short.MAX_VALUE)
+            : Short.MAX_VALUE;
+    tasks = first;
+    observedNanos = now;
+  }
+
+  private static List<Ask> asksOf(Fragment fragment) {
+    return fragment
+        .root()
+        .descendants()
+        .flatMap(node -> node instanceof ModelCall call ? call.asks().stream() : Stream.empty())
+        .toList();
   }
 
   /** A streamed fragment starts twice as wide, since it may be unable to grow. */
@@ -55,17 +71,30 @@ final class Breadth {
     return rowsPerSecond;
   }
 
+  /** How many tasks the quota is expected to need. */
+  int first() {
+    return first;
+  }
+
   int tasks() {
     return tasks;
   }
 
   /** Takes the latest reports of the fragment's running tasks. */
   void observe(List<Report.Task> reports) {
-    long now = System.nanoTime();
-    if (reports.size() < tasks || reports.stream().anyMatch(Report.Task::waitsForQuota)) {
-      boundNanos = now;
-    } else if (now - boundNanos > PATIENCE.toNanos()) {
-      boundNanos = now;
+    boolean bound = reports.size() < tasks || reports.stream().anyMatch(Report.Task::waitsForQuota);
+    observe(true, bound, System.nanoTime());
+  }
+
+  /**
+   * @param working whether its tasks are at work. A time in which they are not shows nothing.
+   * @param bound whether more tasks would be of no use
+   */
+  void observe(boolean working, boolean bound, long now) {
+    unboundNanos = bound ? 0 : unboundNanos + (working ? now - observedNanos : 0);
+    observedNanos = now;
+    if (unboundNanos > PATIENCE.toNanos()) {
+      unboundNanos = 0;
       tasks *= 2;
     }
   }

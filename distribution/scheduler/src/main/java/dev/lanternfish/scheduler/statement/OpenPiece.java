@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
+import java.time.Duration;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.scheduler.piece.Coverage;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.Unit;
@@ -14,10 +16,12 @@ import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** A piece that has been dealt and does not count yet. Its statement's lock guards it. */
-final class OpenPiece {
+final class OpenPiece implements Lanes.Occupant {
   record Unsaved(Report lastReport, CompletableFuture<Long> savedIn) {}
 
   private static final int WORK_PER_PATIENCE = 10;
+  private static final double NEARLY_ALL = 0.9;
+  private static final Duration LONGEST_REPLAY = Duration.ofSeconds(8);
 
   final Placement placement;
   final Coverage.Line line;
@@ -42,14 +46,33 @@ final class OpenPiece {
   /** When its worker was last seen not to be slow. */
   long healthyAtNanos = startNanos;
 
+  /** The line that its units would go back to, by the rows that it has been seen to start. */
+  private Coverage.Line reached;
+
   OpenPiece(Placement placement, Coverage.Line line, boolean fed) {
     this.placement = placement;
     this.line = line;
+    reached = line;
     this.fed = fed;
   }
 
-  /** That of its first unit. */
-  int position() {
+  @Override
+  public Peer node() {
+    return placement.node;
+  }
+
+  @Override
+  public Coverage.Line line() {
+    return line;
+  }
+
+  @Override
+  public boolean isFed() {
+    return fed;
+  }
+
+  @Override
+  public int position() {
     return units.getFirst().position();
   }
 
@@ -59,7 +82,8 @@ final class OpenPiece {
         && WORK_PER_PATIENCE * (now - healthyAtNanos) > healthyAtNanos - startNanos;
   }
 
-  long rows() {
+  @Override
+  public long rows() {
     return units.stream().mapToLong(Unit::rows).sum();
   }
 
@@ -72,12 +96,26 @@ final class OpenPiece {
     return report().filter(Report.Task::exhausted).isPresent();
   }
 
-  /** Whether it was last seen to have read rows, and started none of them. */
-  boolean awaitsTurn() {
-    return report()
-        .map(Report.Task::funnel)
-        .filter(funnel -> funnel.reached() > 0 && funnel.started().rows() == 0)
-        .isPresent();
+  /** Whether its rows are likely to need new calls by now. */
+  boolean isPastItsReplay(long now) {
+    return line == Coverage.Line.FRESH
+        || (line == Coverage.Line.HALF_ASKED && now - startNanos > LONGEST_REPLAY.toNanos());
+  }
+
+  /** Of a piece that reads ahead. It remembers, since a dead worker's last report is empty. */
+  Coverage.Line reached() {
+    report().map(task -> lineAfter(task.funnel().reached(), task.funnel().started().rows(), task.exhausted())).filter(reached::precedes).ifPresent(now -> reached = now);
+    return reached;
+  }
+
+  /** A piece that was stopped or cut short is exhausted too. */
+  static Coverage.Line lineAfter(long read, long started, boolean exhausted) {
+    if (started == 0) {
+      return Coverage.Line.FRESH;
+    }
+    return exhausted && started >= NEARLY_ALL * read
+        ? Coverage.Line.LOST
+        : Coverage.Line.HALF_ASKED;
   }
 
   /** Its lasting record, from its last report. */

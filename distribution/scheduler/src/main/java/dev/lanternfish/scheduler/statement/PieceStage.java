@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
+import dev.lanternfish.scheduler.piece.Begun;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Multimap;
@@ -28,14 +30,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Deals one fragment's units to pieces, and decides where the next piece starts. Its statement's
- * lock guards it.
- *
- * <p>A worker has one lane for fresh units and one for lost ones. In a stage that calls models, a
- * lane holds one piece that asks and the next, which reads ahead. A piece that only waits for its
- * stragglers has left its lane.
- */
+/** Deals one fragment's units to pieces. Its statement's lock guards it. */
 final class PieceStage {
   private static final Logger LOG = LoggerFactory.getLogger(PieceStage.class);
 
@@ -58,7 +53,7 @@ final class PieceStage {
   private final ScheduledStatement statement;
   private final Reserve reserve;
   private final Breadth breadth;
-  private final ReplayPace replayPace;
+  private final Lanes<OpenPiece> lanes;
   final boolean calls;
   private final CallProgress callProgress;
   private final boolean readsAhead;
@@ -81,13 +76,21 @@ final class PieceStage {
     this.coverage = coverage;
     this.folder = folder;
     breadth = new Breadth(input.fragment);
-    replayPace = new ReplayPace(breadth.rowsPerSecond(), System.nanoTime());
     calls = input.fragment.has(ModelCall.class);
     callProgress = CallProgress.of(input.fragment);
     readsAhead = calls && input.shape.dealsSplits();
     wantedRows = folder == null ? Limit.ALL : limitOf(input.fragment.root());
     limited =
         input.shape == StageShape.LIMITED ? new LimitedDealing(input.fragment, coverage) : null;
+    lanes =
+        new Lanes<>(kind(), coverage, breadth, System.nanoTime());
+  }
+
+  private Lanes.Kind kind() {
+    if (limited != null) {
+      return Lanes.Kind.CALLS_IN_ORDER;
+    }
+    return readsAhead ? Lanes.Kind.CALLS_AHEAD : calls ? Lanes.Kind.CALLS : Lanes.Kind.WITHOUT_CALLS;
   }
 
   private static long limitOf(PlanNode node) {
@@ -121,50 +124,52 @@ final class PieceStage {
 
   /** Opens the pieces that have both a unit and a lane. The caller starts them. */
   List<OpenPiece> openPieces(List<Peer> nodes, Placement.Splits splits) {
-    // A replay waits for no quota, and more lanes would leave more pieces open for good.
-    boolean replays = open.stream().anyMatch(piece -> piece.line == Coverage.Line.LOST);
-    breadth.observe(
-        replays ? List.of() : open.stream().flatMap(piece -> piece.report().stream()).toList());
+    long now = System.nanoTime();
     takeBackFromSlowWorkers();
+    open.forEach(OpenPiece::reached);
+    List<OpenPiece> occupants = open.stream().filter(this::isInLane).toList();
+    widenIfShort(occupants, now);
     int alreadyOpen = open.size();
-    for (Coverage.Line line : Coverage.Line.values()) {
-      if (!(coverage.peek(line).orElse(null) instanceof Unit next)) {
-        continue;
-      }
-      ListMultimap<Peer, OpenPiece> lanes = ArrayListMultimap.create();
-      open.stream()
-          .filter(piece -> piece.line == line && isInLane(piece))
-          // Under a LIMIT, a later piece may be waiting for this one.
-          .filter(piece -> limited == null || piece.position() < next.position())
-          .forEach(piece -> lanes.put(piece.placement.node, piece));
-      Set<Peer> used = new HashSet<>(lanes.keySet());
-      for (Peer node : emptyLanesFirst(nodes, lanes)) {
-        List<OpenPiece> lane = lanes.get(node);
-        if (mayDeal(line)
-            && (used.contains(node) || used.size() < breadth.tasks())
-            && lane.size() < (calls ? 2 : 1)
-            && lane.stream().noneMatch(piece -> piece.fed)
-            && (line == Coverage.Line.FRESH || mayReplayAnother())) {
-          used.add(node);
-          open.add(openPiece(node, line, lane, splits));
-        }
-      }
-    }
+    Lanes.Opener<OpenPiece> opener =
+        new Lanes.Opener<>() {
+          @Override
+          public boolean mayDeal(Coverage.Line line) {
+            return PieceStage.this.mayDeal(line);
+          }
+
+          @Override
+          public OpenPiece open(Peer node, Coverage.Line line, List<OpenPiece> lane) {
+            open.add(openPiece(node, line, lane, splits));
+            return open.getLast();
+          }
+        };
+    lanes.fill(occupants, nodes, opener, now);
     if (limited != null) {
       limited.allow(open);
     }
     return List.copyOf(open.subList(alreadyOpen, open.size()));
   }
 
-  /** Under a LIMIT, the fresh units wait for the lost ones. */
-  private boolean mayReplayAnother() {
-    long waiting =
-        open.stream()
-            .flatMap(piece -> piece.report().stream())
-            .filter(Report.Task::waitsForQuota)
+  /**
+   * Only lanes that are at work on new calls show that there are too few. Each needless one makes
+   * all pieces take longer, and so leaves more rows open.
+   */
+  private void widenIfShort(List<OpenPiece> occupants, long now) {
+    boolean anyOrder = kind() == Lanes.Kind.CALLS_AHEAD;
+    long working =
+        occupants.stream()
+            .filter(piece -> !anyOrder || piece.isPastItsReplay(now))
+            .filter(piece -> piece.report().filter(task -> task.funnel().hasAdvanced()).isPresent())
+            .map(OpenPiece::node)
+            .distinct()
             .count();
-    boolean otherWork = coverage.peek(Coverage.Line.FRESH).isPresent() || 2 * waiting >= lanes();
-    return !readsAhead || limited != null || replayPace.tryStart(System.nanoTime(), otherWork);
+    boolean bound =
+        open.stream().flatMap(piece -> piece.report().stream()).anyMatch(Report.Task::waitsForQuota);
+    int before = breadth.tasks();
+    breadth.observe(2 * working > before, bound, now);
+    if (before < Math.min(breadth.tasks(), statement.workers.active())) {
+      LOG.info("query {}: asking from {} workers", statement.context.id(), lanes());
+    }
   }
 
   /** Units that were lost before stay: they may be what makes each of their workers slow. */
@@ -173,26 +178,34 @@ final class PieceStage {
     for (OpenPiece piece : List.copyOf(open)) {
       if (!statement.workers.isSlow(piece.placement.node)) {
         piece.healthyAtNanos = now;
-      } else if (piece.line != Coverage.Line.LOST && piece.isWorthMoving(now)) {
+      } else if (piece.line == Coverage.Line.FRESH && piece.isWorthMoving(now)) {
         LOG.info(
             "query {}: moving a piece from {}, which is slow",
             statement.context.id(),
             piece.placement.node);
         piece.placement.stop();
         open.remove(piece);
-        coverage.giveBack(piece.units, Coverage.Line.LOST);
+        coverage.giveBack(
+            piece.units, Comparators.max(lineIfLost(piece), Coverage.Line.HALF_ASKED));
       }
     }
   }
 
-  /**
-   * Takes back a piece that will never finish. One that had only read ahead stays in its line, or a
-   * few faults would leave no fresh unit to fill the quota with. See journal/a-jobs-end.md.
-   */
+  /** Takes back a piece that will never finish. */
   void redo(OpenPiece piece) {
     open.remove(piece);
-    boolean untouched = readsAhead && limited == null && piece.awaitsTurn();
-    coverage.giveBack(piece.units, untouched ? piece.line : Coverage.Line.LOST);
+    coverage.giveBack(piece.units, lineIfLost(piece));
+  }
+
+  private Coverage.Line lineIfLost(OpenPiece piece) {
+    return kind() == Lanes.Kind.CALLS_AHEAD ? piece.reached() : Coverage.Line.LOST;
+  }
+
+  /** What the next run would find, if this one ended now. */
+  Begun begun() {
+    Multimap<Coverage.Line, Unit> units = ArrayListMultimap.create();
+    open.forEach(piece -> units.putAll(lineIfLost(piece), piece.units));
+    return coverage.begun(units);
   }
 
   /** Under a LIMIT the units go in order, and every lost one comes before the fresh ones. */
@@ -203,10 +216,6 @@ final class PieceStage {
               && limited.mayStart(next.position(), open));
     }
     return false;
-  }
-
-  private static List<Peer> emptyLanesFirst(List<Peer> nodes, Multimap<Peer, OpenPiece> lanes) {
-    return nodes.stream().sorted(Comparator.comparing(lanes::containsKey)).toList();
   }
 
   private boolean isInLane(OpenPiece piece) {

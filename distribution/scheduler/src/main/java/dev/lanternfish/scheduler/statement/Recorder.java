@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.statement;
 
+import dev.lanternfish.scheduler.piece.Begun;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.calls.outcomes.OutcomeSeries;
 import dev.lanternfish.core.SqlException;
@@ -17,7 +18,7 @@ import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records pieces as they finish, and every few seconds how far the dealing has got, on a thread of
+ * Records pieces as they finish, and every few seconds which others have begun, on a thread of
  * its own, so dealing never waits for the store. While the store fails, the pieces wait here.
  */
 final class Recorder {
@@ -29,12 +30,12 @@ final class Recorder {
   private final Runnable onRecorded;
   private final Semaphore urgent = new Semaphore(0);
   private final List<Piece> waiting = new ArrayList<>();
-  private final Map<String, Integer> dealt = new HashMap<>();
+  private final Map<String, Begun> begun = new HashMap<>();
 
   /** As they were saved when the last piece finished. The next run forgets any later ones. */
   private List<OutcomeSeries> outcomes = List.of();
 
-  private boolean dealtMore;
+  private boolean begunMore;
   private volatile @Nullable String trouble;
 
   Recorder(PieceLog log, ScheduledStatement statement, Runnable onRecorded) {
@@ -51,8 +52,8 @@ final class Recorder {
     urgent.release();
   }
 
-  synchronized void dealt(String stage, int units) {
-    dealtMore |= !Objects.equals(dealt.put(stage, units), units);
+  synchronized void begun(String stage, Begun units) {
+    begunMore |= !units.equals(begun.put(stage, units));
   }
 
   /** Whether all that a stage has finished would be found by the next run. */
@@ -88,18 +89,18 @@ final class Recorder {
 
   private void record() {
     List<Piece> pieces;
-    Map<String, Integer> counts;
+    Map<String, Begun> units;
     List<OutcomeSeries> saved;
     synchronized (this) {
-      if (waiting.isEmpty() && (!dealtMore || statement.cancelled.isDone())) {
+      if (waiting.isEmpty() && (!begunMore || statement.cancelled.isDone())) {
         return;
       }
       pieces = List.copyOf(waiting);
-      counts = Map.copyOf(dealt);
+      units = Map.copyOf(begun);
       saved = pieces.isEmpty() ? List.of() : outcomes;
-      dealtMore = false;
+      begunMore = false;
     }
-    log.record(pieces, counts, saved);
+    log.record(pieces, units, saved);
     synchronized (this) {
       waiting.subList(0, pieces.size()).clear();
     }

@@ -9,10 +9,11 @@ import java.util.concurrent.TimeUnit;
  * serve the analysts, would queue behind them.
  */
 final class ReplayPace {
-  /** About half of the lost rows have no answer yet, so at this pace they alone fill the quota. */
+  /** Faster than rows are asked about, so a replay ends before a like amount of other work. */
   private static final int TIMES_THE_QUOTA = 2;
 
   private static final double LONGEST_GAP_SECONDS = 3;
+  private static final double MOST_HASTE = 4;
 
   private final long gapNanos;
   private long nextAt;
@@ -25,15 +26,16 @@ final class ReplayPace {
   }
 
   /**
-   * Says whether a lost piece may start now, and if so counts it.
+   * Says whether a lost piece may start now beside other work, and if so counts it.
    *
-   * @param otherWork whether the stage can keep its quota busy without this piece
+   * @param backlog the rows to replay for each row of that work. Above 1 the pace rises, since the
+   *     quota would idle during a replay that outlasts it.
    */
-  boolean tryStart(long now, boolean otherWork) {
-    if (otherWork && now - nextAt < 0) {
+  boolean tryStart(long now, double backlog) {
+    if (now - nextAt < 0) {
       return false;
     }
-    nextAt = now + gapNanos;
+    nextAt = now + (long) (gapNanos / Math.clamp(backlog, 1, MOST_HASTE));
     return true;
   }
 }

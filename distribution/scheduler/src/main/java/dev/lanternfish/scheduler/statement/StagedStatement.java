@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.statement;
 
+import dev.lanternfish.scheduler.piece.Begun;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -199,7 +200,7 @@ final class StagedStatement implements Execution {
             .openPieces(nodesFor(stage.input), this::nextSplit)
             .forEach(piece -> start(stage, piece));
         if (recorder != null && stage.input.shape.dealsSplits()) {
-          recorder.dealt(stage.input.key, stage.coverage.dealt());
+          recorder.begun(stage.input.key, stage.begun());
         }
       }
       done &= isSettled(fragment.id());
@@ -233,14 +234,15 @@ final class StagedStatement implements Execution {
     }
     Coverage coverage = stage.coverage;
     coverage.finished().forEach(piece -> finished.add(fragment.id(), piece));
-    if (!coverage.finished().isEmpty()) {
+    if (coverage.waitingRows(Coverage.Line.FRESH) < coverage.rows()) {
       LOG.info(
-          "query {}: fragment {} keeps {} pieces, with {} of {} rows",
+          "query {}: fragment {} keeps {} pieces, with {} of {} rows; {} are fresh",
           statement.context.id(),
           fragment.id(),
           coverage.finished().size(),
           coverage.coveredRows(),
-          coverage.rows());
+          coverage.rows(),
+          coverage.waitingRows(Coverage.Line.FRESH));
     }
     return stage;
   }
@@ -250,7 +252,7 @@ final class StagedStatement implements Execution {
         statement,
         reserve,
         input,
-        new Coverage(input.units, earlier, log == null ? 0 : log.dealt(input.key)),
+        new Coverage(input.units, earlier, log == null ? Begun.NONE : log.begun(input.key)),
         plan.lastFragments().contains(input.fragment.id()) ? null : requireNonNull(log).folder());
   }
 

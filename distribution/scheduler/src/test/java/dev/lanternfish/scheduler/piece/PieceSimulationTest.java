@@ -1,5 +1,7 @@
 package dev.lanternfish.scheduler.piece;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.Multimap;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -232,7 +234,7 @@ class PieceSimulationTest {
             IntStream.range(0, splits.size())
                 .mapToObj(i -> new Unit(StageKey.unitId(splits.get(i)), i, 1))
                 .toList();
-        return new Coverage(units, log.pieces(key), log.dealt(key));
+        return new Coverage(units, log.pieces(key), log.begun(key));
       }
 
       void link(List<String> segments) {
@@ -252,11 +254,22 @@ class PieceSimulationTest {
       void step(boolean withFaults) {
         faulty = withFaults;
         switch (random.nextInt(5)) {
-          case 0, 1 -> deal(random.nextBoolean() ? Coverage.Line.FRESH : Coverage.Line.LOST);
+          case 0, 1 -> deal(anyLine());
           case 2 -> endPiece();
           case 3 -> record();
           default -> advance();
         }
+      }
+
+      Coverage.Line anyLine() {
+        return Coverage.Line.values()[random.nextInt(Coverage.Line.values().length)];
+      }
+
+      /** However wrong this hint is, each row must come once. */
+      Multimap<Coverage.Line, Unit> openByLine() {
+        Multimap<Coverage.Line, Unit> lines = ArrayListMultimap.create();
+        open.forEach(units -> lines.putAll(anyLine(), units));
+        return lines;
       }
 
       void deal(Coverage.Line line) {
@@ -280,7 +293,7 @@ class PieceSimulationTest {
         List<Unit> units = open.remove(random.nextInt(open.size()));
         if (faulty && random.nextInt(4) == 0) {
           if (bug != Bug.LOST_UNITS_FORGOTTEN) {
-            coverage.giveBack(units, Coverage.Line.LOST);
+            coverage.giveBack(units, anyLine());
           }
           return;
         }
@@ -319,7 +332,7 @@ class PieceSimulationTest {
           return;
         }
         try {
-          log.record(List.copyOf(unrecorded), Map.of(key, coverage.dealt()), List.of());
+          log.record(List.copyOf(unrecorded), Map.of(key, coverage.begun(openByLine())), List.of());
         } catch (SqlException _) {
           return;
         }

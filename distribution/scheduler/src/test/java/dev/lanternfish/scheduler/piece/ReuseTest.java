@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.piece;
 
+import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -175,14 +176,14 @@ class ReuseTest {
     PieceLog log = open(0);
     int most = 0;
     for (Piece piece : pieces) {
-      log.record(List.of(piece), Map.of("stage", 40), List.of());
+      log.record(List.of(piece), Map.of("stage", begun(40)), List.of());
       most = Math.max(most, segments.size());
     }
 
     assertThat(most).isBetween(2, 16);
     assertThat(store.list("jobs/")).hasSameSizeAs(segments);
     assertThat(open(0).pieces("stage")).isEqualTo(pieces.reversed());
-    assertThat(open(0).dealt("stage")).isEqualTo(40);
+    assertThat(open(0).begun("stage")).isEqualTo(begun(40));
   }
 
   /** Merging the whole log each time wrote each of these pieces a hundred times. */
@@ -195,21 +196,25 @@ class ReuseTest {
     for (int record = 0; record < 3000; record++) {
       int before = pieces.size();
       random.ints(random.nextInt(8)).forEach(_ -> pieces.add(piece(pieces.size(), 0, Map.of())));
-      log.record(pieces.subList(before, pieces.size()), Map.of("stage", record), List.of());
+      log.record(pieces.subList(before, pieces.size()), Map.of("stage", begun(record)), List.of());
       writtenBytes += store.get(segments.getLast()).orElseThrow().length;
       assertThat(segments).hasSizeLessThanOrEqualTo(16);
       log = random.nextInt(500) == 0 ? open(0) : log;
     }
 
     assertThat(open(0).pieces("stage")).isEqualTo(pieces.reversed());
-    assertThat(open(0).dealt("stage")).isEqualTo(2999);
+    assertThat(open(0).begun("stage")).isEqualTo(begun(2999));
     assertThat(writtenBytes)
         .isLessThan(12 * store.list("jobs/").stream().mapToLong(ObjectStore.Listed::size).sum());
   }
 
+  private static Begun begun(long bits) {
+    return Begun.of(new BitSet(), BitSet.valueOf(new long[] {bits}));
+  }
+
   @Test
   void rowsWaitAgainWhenTheirPieceIsLost() {
-    var coverage = new Coverage(List.of(new Unit(7, 0, 100), new Unit(8, 1, 30)), List.of(), 0);
+    var coverage = new Coverage(List.of(new Unit(7, 0, 100), new Unit(8, 1, 30)), List.of(), Begun.NONE);
     Unit first = coverage.take(Coverage.Line.FRESH);
     assertThat(coverage.waitingRows()).isEqualTo(30);
     coverage.giveBack(List.of(first), Coverage.Line.LOST);

@@ -34,6 +34,11 @@ public final class JobBench implements Callable<Integer> {
   boolean badNight;
 
   @Option(
+      names = "--takeover-at",
+      description = "The second of that coordinator's death: a multiple of 30.")
+  int takeoverSeconds = BadNight.USUAL_TAKEOVER_SECONDS;
+
+  @Option(
       names = "--real-limit",
       description = "From 20 to 80 s, the gateway admits only this many requests a second.")
   long realLimit;
@@ -128,7 +133,7 @@ public final class JobBench implements Callable<Integer> {
     Duration cpuBefore = rig.cpu();
     double started = rig.gateway.stats().now;
     Duration elapsed;
-    try (BadNight _ = badNight ? new BadNight(rig.cluster()) : null;
+    try (BadNight _ = badNight ? new BadNight(rig.cluster(), takeoverSeconds) : null;
         Squeeze _ = realLimit > 0 ? new Squeeze(rig.gateway, realLimit, options.quota) : null) {
       elapsed = submit || badNight ? rig.runJob(table) : rig.runStatement(table);
     }
