@@ -1,5 +1,6 @@
 package dev.lanternfish.calls;
 
+import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.answers.AnswerStore;
@@ -80,6 +81,7 @@ public final class CallService implements ModelCalls, AutoCloseable {
   }
 
   private static final Duration TRIM_PERIOD = Duration.ofSeconds(2);
+  private static final Duration OPEN_REQUESTS_LIMIT = Duration.ofSeconds(5);
   private static final Duration IDLE_CHECK_PERIOD = Duration.ofMillis(50);
 
   /** Attachments that have been read take at most one part in so many of the heap. */
@@ -284,8 +286,8 @@ public final class CallService implements ModelCalls, AutoCloseable {
   }
 
   /**
-   * Completes once this node, which is draining, has passed on the answers to its open requests,
-   * and no statement's table of outcomes depends on it.
+   * Completes once this node, which is draining, has passed on the answers to its open requests
+   * or given them up, and no statement's table of outcomes depends on it.
    */
   public CompletableFuture<Void> handedOver() {
     if (homes == null) {
@@ -293,13 +295,14 @@ public final class CallService implements ModelCalls, AutoCloseable {
     }
     var answered = new CompletableFuture<Void>();
     loop.execute(() -> completeIfIdle(answered));
-    return answered.thenCompose(_ -> requireNonNull(homes).handedOver());
+    return answered
+        .completeOnTimeout(null, OPEN_REQUESTS_LIMIT.toMillis(), TimeUnit.MILLISECONDS).thenCompose(_ -> requireNonNull(homes).handedOver());
   }
 
   private void completeIfIdle(CompletableFuture<Void> done) {
     if (callsInFlight() == 0 && bufferedBytes() == 0) {
       done.complete(null);
-    } else {
+    } else if (!done.isDone()) {
       loop.schedule(() -> completeIfIdle(done), IDLE_CHECK_PERIOD.toNanos());
     }
   }

@@ -65,7 +65,6 @@ import org.slf4j.LoggerFactory;
 public final class Node implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Node.class);
 
-  private static final Duration HAND_OVER_LIMIT = Duration.ofSeconds(5);
 
   private final Closer services = Closer.create();
   private final NodeMetrics metrics = new NodeMetrics();
@@ -262,11 +261,7 @@ public final class Node implements AutoCloseable {
   private CompletableFuture<Void> drainWorker() {
     calls.hurry();
     return CompletableFuture.allOf(cluster.drain(), tasks.drain())
-        .thenCompose(
-            _ ->
-                calls
-                    .handedOver()
-                    .completeOnTimeout(null, HAND_OVER_LIMIT.toSeconds(), TimeUnit.SECONDS));
+        .thenCompose(_ -> calls.handedOver());
   }
 
   private void join() {

@@ -135,9 +135,9 @@ final class HostedTasks {
     return tasks.getFirst().readAhead().map(ReadAhead::exhausted).orElse(ended);
   }
 
-  /** A piece then waits for the answers that it has asked for, and is done again elsewhere. */
-  void startNoMoreRows() {
-    tasks.forEach(task -> task.readAhead().ifPresent(ReadAhead::cutShort));
+  /** Whether it is a piece that reads ahead, and has rows whose calls have not started. */
+  boolean hasRowsToAsk() {
+    return tasks.getFirst().hasRowsToAsk();
   }
 
   void raise(TaskMethods.Allowance allowance) {

@@ -210,18 +210,11 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
                 : new ExchangeSink.ToAll(inlets));
   }
 
-  /** Completes once the piece is whole and its rows are in the store. */
+  /** Completes once the piece's rows are in the store. */
   CompletableFuture<Void> stored(CompletableFuture<Void> driversDone) {
-    CompletableFuture<Void> whole =
-        driversDone.thenRun(
-            () -> {
-              if (readAhead.wasCutShort()) {
-                throw new PeerLostException(site.node().rpc().self(), "it is stopping");
-              }
-            });
     CompletableFuture<Void> stored = new CompletableFuture<>();
     Futures.allOrFirstFailure(
-        writer instanceof StagedWriter staged ? List.of(whole, staged.stored()) : List.of(whole),
+        writer instanceof StagedWriter staged ? List.of(driversDone, staged.stored()) : List.of(driversDone),
         stored);
     return stored;
   }

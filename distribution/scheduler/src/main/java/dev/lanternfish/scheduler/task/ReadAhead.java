@@ -34,7 +34,6 @@ final class ReadAhead implements Inlet, Outlet, AutoCloseable {
   private long addedBytes;
   private long addedRows;
 
-  private boolean cutShort;
 
   /**
    * @param turn no row leaves before it completes
@@ -77,15 +76,15 @@ final class ReadAhead implements Inlet, Outlet, AutoCloseable {
   }
 
   @Override
-  public synchronized boolean isAbandoned() {
-    return cutShort;
+  public boolean isAbandoned() {
+    return false;
   }
 
   @Override
   public @Nullable Page poll() {
     Page page;
     synchronized (this) {
-      if (cutShort || !turn.isDone() || pages.isEmpty()) {
+      if (!turn.isDone() || pages.isEmpty()) {
         return null;
       }
       SpooledPage entry = pages.remove();
@@ -112,23 +111,11 @@ final class ReadAhead implements Inlet, Outlet, AutoCloseable {
 
   @Override
   public synchronized boolean isDrained() {
-    return cutShort || (pages.isEmpty() && writers == 0);
+    return pages.isEmpty() && writers == 0;
   }
 
   @Override
   public void finishReader() {}
-
-  /** Ends the rows here, unless all have left. */
-  void cutShort() {
-    synchronized (this) {
-      cutShort |= !isDrained();
-    }
-    announce();
-  }
-
-  synchronized boolean wasCutShort() {
-    return cutShort;
-  }
 
   /** Completes once every row has left, or the task has ended. */
   CompletableFuture<Void> exhausted() {

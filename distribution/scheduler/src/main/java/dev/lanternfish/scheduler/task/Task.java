@@ -300,6 +300,13 @@ final class Task {
     requireNonNull(piece).limit.raise(allowance);
   }
 
+  /** The call operator holds a page of rows, which at a low quota lasts for minutes. */
+  boolean hasRowsToAsk() {
+    return readAhead()
+        .filter(rows -> !rows.isDrained() || counters.startedRows().seen().rows() < rows.addedRows())
+        .isPresent();
+  }
+
   Optional<ReadAhead> readAhead() {
     return Optional.ofNullable(piece).flatMap(PieceEdges::readAhead);
   }

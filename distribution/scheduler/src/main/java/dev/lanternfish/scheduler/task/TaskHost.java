@@ -196,7 +196,10 @@ public final class TaskHost implements AutoCloseable {
    */
   public CompletableFuture<Void> drain() {
     draining = true;
-    hosted.values().forEach(HostedTasks::startNoMoreRows);
+    // Such a piece could not end in time. Owners await the requests that they have sent for it.
+    hosted.values().stream()
+        .filter(HostedTasks::hasRowsToAsk)
+        .forEach(tasks -> tasks.fail(gone("it is stopping")));
     checkDrained();
     return drained;
   }
