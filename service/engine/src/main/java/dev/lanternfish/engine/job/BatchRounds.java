@@ -203,13 +203,14 @@ final class BatchRounds {
   private void place(Round round, String key, Instant roundEnd, int pilotCalls, boolean borrows) {
     Instant began = Instant.now();
     double live = plan.liveSeconds(round);
-    List<BatchFile> files =
+    RoundSurveys.Listed listed =
         surveys.list(
             round,
             in(BatchWait.secondsUntil(roundEnd) / 4),
             pilotCalls,
             seconds -> isWorthWaiting(live, BatchWait.secondsUntil(roundEnd) - 2 * seconds));
-    double pass = SURVEYS_PER_PASS * -BatchWait.secondsUntil(began);
+    List<BatchFile> files = listed.files();
+    double pass = SURVEYS_PER_PASS * listed.seconds();
     boolean rescuable = wait.isSafe(live, Deadline.seconds(Duration.between(began, roundEnd)));
     if (rescuable && !files.isEmpty() && !wait.isSafe(live, BatchWait.secondsUntil(roundEnd))) {
       remark("may have bought its calls live, since listing them left no time to wait for batches");

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static dev.lanternfish.engine.batch.DeadlinePlan.LIVE_TIME_MARGIN;
 import static java.util.Objects.requireNonNull;
 
@@ -29,6 +31,7 @@ record BatchWait(
     JobBudget budget,
     TrackedStatement tracked,
     BatchProgress progress) {
+  private static final Logger LOG = LoggerFactory.getLogger(BatchWait.class);
   private static final Duration POLL = Duration.ofMillis(100);
 
   static double secondsUntil(Instant time) {
@@ -37,13 +40,12 @@ record BatchWait(
 
   /** Whether there is time to cancel batches, and then to make calls that take so long. */
   boolean isSafe(double liveSeconds, double secondsLeft) {
-    return secondsLeft > cancelSeconds() + LIVE_TIME_MARGIN * liveSeconds;
+    return BatchPatience.isSafe(requireNonNull(job.deadline()), liveSeconds, secondsLeft);
   }
 
   /**
-   * Has the batches cancelled at the last safe moment, and gives up on a cancel that takes too
-   * long. If no moment is safe, they are the only way to be on time, and run for as long as they
-   * can.
+   * Has the batches cancelled when {@link BatchPatience} says so, and gives up on a cancel that
+   * takes too long.
    *
    * @param passSeconds see {@link BatchOrder}
    * @param wasSafe whether there has been a safe moment
@@ -54,7 +56,7 @@ record BatchWait(
       Instant due,
       double passSeconds,
       boolean wasSafe) {
-    boolean rescuable = wasSafe;
+    var patience = new BatchPatience(requireNonNull(job.deadline()), passSeconds, wasSafe);
     Instant lastWanted = Instant.now();
     while (true) {
       var view = new CatalogView(catalog.cached());
@@ -69,15 +71,17 @@ record BatchWait(
       }
       tracked.waitFor(describe(all, open));
       tracked.batchesAnswered(progress.with(answers(all), inputs(all)));
-      // A row that is bought live is read and written in the time of its call.
-      double left = secondsUntil(due) - passSeconds * answeredShare(all);
-      rescuable |= isSafe(live, left);
-      double slack = requireNonNull(job.deadline()).slackSeconds(passSeconds, answeredShare(all));
-      boolean safe =
-          rescuable ? isSafe(live, left - slack) : isSafe(0, secondsUntil(due) - passSeconds);
+      BatchPatience.Standing round = standing(all, live);
+      boolean safe = patience.mayWait(round, secondsUntil(due));
       if (open.stream()
           .anyMatch(batch -> batch.demand() == Demand.WANTED && batch.receipt() == null)) {
         if (!safe) {
+          LOG.info(
+              "Job {} stops waiting for batches {} s before its round ends, with {} s for a pass: {}",
+              job.name(),
+              Math.round(secondsUntil(due)),
+              Math.round(passSeconds),
+              round);
           lower(batches, Demand.WITHDRAWN);
         } else if (!clogging(all).isEmpty()) {
           lower(batches.andThen(this::clogging), Demand.WITHDRAWN);
@@ -145,8 +149,19 @@ record BatchWait(
     return billed < sent / 10;
   }
 
-  private static double answeredShare(List<BatchEntry> all) {
-    return (double) answers(all) / inputs(all);
+  private static BatchPatience.Standing standing(List<BatchEntry> all, double liveSeconds) {
+    List<BatchEntry.Attempt> ended =
+        all.stream().filter(batch -> batch.receipt() != null).map(BatchEntry::attempt).toList();
+    double[] took =
+        ended.stream()
+            .mapToDouble(each -> Deadline.seconds(Duration.between(each.began(), each.since())))
+            .sorted()
+            .toArray();
+    return new BatchPatience.Standing(
+        (double) answers(all) / inputs(all),
+        liveSeconds,
+        ended.stream().mapToDouble(each -> -secondsUntil(each.since())).min().orElse(0),
+        took.length == 0 ? 0 : took[took.length / 2]);
   }
 
   private static long answers(List<BatchEntry> all) {

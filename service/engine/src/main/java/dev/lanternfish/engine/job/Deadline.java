@@ -30,9 +30,6 @@ public record Deadline(Instant at, Duration length, List<String> remarks) {
   private static final Duration LONGEST_CANCEL = Duration.ofMinutes(10);
   private static final Duration LONGEST_ENDING = Duration.ofMinutes(5);
 
-  /** With this share of a round's inputs answered, waiting longer can save little. */
-  private static final double NEARLY_ALL = 0.8;
-
   /** Reads the interval of a DEADLINE clause, if there is one. */
   public static @Nullable Duration parse(@Nullable String text) {
     if (text == null) {
@@ -81,11 +78,6 @@ public record Deadline(Instant at, Duration length, List<String> remarks) {
   /** How long a provider is given to confirm a cancel. */
   double cancelSeconds() {
     return seconds(Comparators.min(length.dividedBy(10), LONGEST_CANCEL));
-  }
-
-  /** For a second pass over the rows, which a lost node may cost. It is kept only when cheap. */
-  double slackSeconds(double passSeconds, double answeredShare) {
-    return answeredShare >= NEARLY_ALL ? passSeconds + endingSeconds() : 0;
   }
 
   /** For the slowest live calls, and the commit. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import java.time.Duration;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.calls.batch.BatchFile;
@@ -51,6 +52,11 @@ final class RoundSurveys {
   private static final double PILOT_SHARE = 0.01;
   private static final int MOST_PILOT_CALLS = 512;
 
+  /**
+   * @param seconds what the listing would have taken if no worker had been lost
+   */
+  record Listed(List<BatchFile> files, double seconds) {}
+
   private final StatementScope scope;
   private final Services services;
   private final JobEntry job;
@@ -81,7 +87,8 @@ final class RoundSurveys {
    *
    * @param hasTimeFor whether so many more seconds may be spent on listing
    */
-  List<BatchFile> list(Round round, Instant flexUntil, int pilotCalls, DoublePredicate hasTimeFor) {
+  Listed list(Round round, Instant flexUntil, int pilotCalls, DoublePredicate hasTimeFor) {
+    Instant start = Instant.now();
     var live = new Deferral(flexUntil.toEpochMilli(), true, null);
     List<DistributedPlan> plans = needed.of(round, part -> runSurvey.test(part, live));
     Deferral.Survey survey = newSurvey(round, pilotCalls);
@@ -89,11 +96,14 @@ final class RoundSurveys {
     Set<Peer> lost = new HashSet<>();
     Map<Peer, CompletableFuture<Optional<Listing>>> parts;
     boolean whole = false;
+    Instant firstPass = Instant.now();
+    Duration repeated = Duration.ZERO;
     try {
       for (int tries = 1; !whole; tries++) {
         Instant began = Instant.now();
         boolean ended =
             pass(plans, new Deferral(flexUntil.toEpochMilli(), true, survey), tries < SURVEY_TRIES);
+        repeated = ended ? Duration.between(firstPass, began) : repeated;
         listers.addAll(workers());
         whole = !lost.addAll(silentAmong(Sets.difference(listers, lost), survey)) && ended;
         if (tries == SURVEY_TRIES || !hasTimeFor.test(-BatchWait.secondsUntil(began))) {
@@ -119,7 +129,8 @@ final class RoundSurveys {
       remark.accept(
           "may have bought calls live, since a round has at most " + MOST_BATCHES + " batches");
     }
-    return withoutRepeats(new RepeatRemoval(survey, round.models(), listings));
+    List<BatchFile> files = withoutRepeats(new RepeatRemoval(survey, round.models(), listings));
+    return new Listed(files, -BatchWait.secondsUntil(start.plus(repeated)));
   }
 
   /** False if a lost worker cut it short. Its plans return rows, so the scheduler cannot replay. */
