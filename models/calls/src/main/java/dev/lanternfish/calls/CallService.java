@@ -1,6 +1,5 @@
 package dev.lanternfish.calls;
 
-import java.util.concurrent.TimeUnit;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.calls.answers.AnswerStore;
@@ -52,6 +51,7 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -286,8 +286,8 @@ public final class CallService implements ModelCalls, AutoCloseable {
   }
 
   /**
-   * Completes once this node, which is draining, has passed on the answers to its open requests
-   * or given them up, and no statement's table of outcomes depends on it.
+   * Completes once this node, which is draining, has passed on the answers to its open requests or
+   * given them up, and no statement's table of outcomes depends on it.
    */
   public CompletableFuture<Void> handedOver() {
     if (homes == null) {
@@ -296,7 +296,8 @@ public final class CallService implements ModelCalls, AutoCloseable {
     var answered = new CompletableFuture<Void>();
     loop.execute(() -> completeIfIdle(answered));
     return answered
-        .completeOnTimeout(null, OPEN_REQUESTS_LIMIT.toMillis(), TimeUnit.MILLISECONDS).thenCompose(_ -> requireNonNull(homes).handedOver());
+        .completeOnTimeout(null, OPEN_REQUESTS_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
+        .thenCompose(_ -> requireNonNull(homes).handedOver());
   }
 
   private void completeIfIdle(CompletableFuture<Void> done) {

@@ -1,13 +1,13 @@
 package dev.lanternfish.scheduler.piece;
 
-import com.google.common.collect.Multimap;
-import java.util.EnumMap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Preconditions;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimap;
 import java.util.BitSet;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +22,7 @@ public final class Coverage {
   public enum Line {
     /** None of their rows has been asked about. Their calls are what fills the quota. */
     FRESH,
-    /** Their piece was lost while it asked. They have stored answers first, and then new calls. */
+    /** Their piece was lost while it asked. Some of their rows need new calls. */
     HALF_ASKED,
     /** Any other whose piece was lost. Their answers are stored, so they end soon if kept apart. */
     LOST;

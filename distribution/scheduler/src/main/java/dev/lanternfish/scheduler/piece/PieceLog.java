@@ -1,8 +1,8 @@
 package dev.lanternfish.scheduler.piece;
 
-import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import static java.util.Objects.requireNonNullElse;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.google.common.collect.ImmutableMap;
 import com.google.common.collect.Maps;
 import dev.lanternfish.calls.outcomes.OutcomeSeries;
@@ -121,8 +121,7 @@ public final class PieceLog {
   }
 
   /** If it throws, the pieces may or may not count, and may be recorded again. */
-  public void record(
-      List<Piece> finished, Map<String, Begun> begun, List<OutcomeSeries> saved) {
+  public void record(List<Piece> finished, Map<String, Begun> begun, List<OutcomeSeries> saved) {
     synchronized (writing) {
       append(new Segment(finished, begun, saved));
     }

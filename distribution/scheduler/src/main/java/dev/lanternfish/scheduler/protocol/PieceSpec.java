@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param folder where to stage its rows, or null if they come back in the report
  * @param buckets how many a hashed output is divided into
  * @param readsAhead whether it first reads the input of its calls to the node's disk
+ * @param shuffles whether it asks about the pages that it has read in random order
  * @param after an assignment on the same node that must have started all its rows before this one
  *     starts any
  * @param limited whether its root is a LIMIT that it shares with other pieces, by allowances
@@ -21,6 +22,7 @@ public record PieceSpec(
     @Nullable String folder,
     int buckets,
     boolean readsAhead,
+    boolean shuffles,
     @Nullable Long after,
     boolean limited) {
 

@@ -1,9 +1,8 @@
 package dev.lanternfish.scheduler.statement;
 
-import java.util.stream.Stream;
-import com.google.common.collect.Multimaps;
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Multimaps;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.scheduler.piece.Coverage;
 import dev.lanternfish.scheduler.piece.Coverage.Line;
@@ -11,6 +10,7 @@ import dev.lanternfish.scheduler.piece.Unit;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Decides on which workers a stage's next pieces start. A worker has one lane for new calls and one
@@ -98,7 +98,7 @@ final class Lanes<P extends Lanes.Occupant> {
         .collect(Multimaps.toMultimap(Occupant::node, piece -> piece, ArrayListMultimap::create));
   }
 
-  /** A lane asks nothing new while it goes through a half-asked unit's stored answers. */
+  /** A half-asked unit gives its lane fewer new calls, so more lanes are needed. */
   private int askingWidth(ListMultimap<Peer, P> asking) {
     boolean recovers =
         coverage.waitingRows(Line.HALF_ASKED) > 0
@@ -127,7 +127,7 @@ final class Lanes<P extends Lanes.Occupant> {
 
   /**
    * Half-asked units come first, or each fault would leave more of them and fewer fresh ones. But
-   * they begin with stored answers, so some pieces beside them are fresh and fill the quota.
+   * most of their answers may be stored, so some pieces beside them are fresh and fill the quota.
    *
    * @param place that of the new piece in its lane
    */

@@ -1,6 +1,5 @@
 package dev.lanternfish.scheduler.statement;
 
-import java.time.Duration;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.scheduler.piece.Coverage;
 import dev.lanternfish.scheduler.piece.Piece;
@@ -8,6 +7,7 @@ import dev.lanternfish.scheduler.piece.Unit;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods.Allowance;
 import dev.lanternfish.tables.spi.Split;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -104,7 +104,13 @@ final class OpenPiece implements Lanes.Occupant {
 
   /** Of a piece that reads ahead. It remembers, since a dead worker's last report is empty. */
   Coverage.Line reached() {
-    report().map(task -> lineAfter(task.funnel().reached(), task.funnel().started().rows(), task.exhausted())).filter(reached::precedes).ifPresent(now -> reached = now);
+    report()
+        .map(
+            task ->
+                lineAfter(
+                    task.funnel().reached(), task.funnel().started().rows(), task.exhausted()))
+        .filter(reached::precedes)
+        .ifPresent(now -> reached = now);
     return reached;
   }
 

@@ -1,9 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
-import dev.lanternfish.scheduler.piece.Begun;
-import com.google.common.collect.Comparators;
 import com.google.common.collect.ArrayListMultimap;
-import com.google.common.collect.ListMultimap;
+import com.google.common.collect.Comparators;
 import com.google.common.collect.Multimap;
 import dev.lanternfish.exec.memory.Reserve;
 import dev.lanternfish.net.Peer;
@@ -11,6 +9,7 @@ import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Project;
+import dev.lanternfish.scheduler.piece.Begun;
 import dev.lanternfish.scheduler.piece.Coverage;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.Unit;
@@ -22,10 +21,7 @@ import dev.lanternfish.scheduler.protocol.TaskSpec;
 import dev.lanternfish.tables.spi.Split;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -82,15 +78,16 @@ final class PieceStage {
     wantedRows = folder == null ? Limit.ALL : limitOf(input.fragment.root());
     limited =
         input.shape == StageShape.LIMITED ? new LimitedDealing(input.fragment, coverage) : null;
-    lanes =
-        new Lanes<>(kind(), coverage, breadth, System.nanoTime());
+    lanes = new Lanes<>(kind(), coverage, breadth, System.nanoTime());
   }
 
   private Lanes.Kind kind() {
     if (limited != null) {
       return Lanes.Kind.CALLS_IN_ORDER;
     }
-    return readsAhead ? Lanes.Kind.CALLS_AHEAD : calls ? Lanes.Kind.CALLS : Lanes.Kind.WITHOUT_CALLS;
+    return readsAhead
+        ? Lanes.Kind.CALLS_AHEAD
+        : calls ? Lanes.Kind.CALLS : Lanes.Kind.WITHOUT_CALLS;
   }
 
   private static long limitOf(PlanNode node) {
@@ -164,7 +161,9 @@ final class PieceStage {
             .distinct()
             .count();
     boolean bound =
-        open.stream().flatMap(piece -> piece.report().stream()).anyMatch(Report.Task::waitsForQuota);
+        open.stream()
+            .flatMap(piece -> piece.report().stream())
+            .anyMatch(Report.Task::waitsForQuota);
     int before = breadth.tasks();
     breadth.observe(2 * working > before, bound, now);
     if (before < Math.min(breadth.tasks(), statement.workers.active())) {
@@ -231,6 +230,7 @@ final class PieceStage {
             folder,
             input.buckets,
             readsAhead,
+            line == Coverage.Line.HALF_ASKED && input.shape.ignoresOrder(input.fragment),
             lane.isEmpty() ? null : lane.getLast().placement.id,
             limited != null);
     boolean alone =

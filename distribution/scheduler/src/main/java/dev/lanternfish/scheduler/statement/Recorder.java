@@ -1,9 +1,9 @@
 package dev.lanternfish.scheduler.statement;
 
-import dev.lanternfish.scheduler.piece.Begun;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.calls.outcomes.OutcomeSeries;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.scheduler.piece.Begun;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.scheduler.protocol.AssignmentFailure;
@@ -12,14 +12,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Records pieces as they finish, and every few seconds which others have begun, on a thread of
- * its own, so dealing never waits for the store. While the store fails, the pieces wait here.
+ * Records pieces as they finish, and every few seconds which others have begun, on a thread of its
+ * own, so dealing never waits for the store. While the store fails, the pieces wait here.
  */
 final class Recorder {
   private static final Duration INTERVAL = Duration.ofSeconds(5);

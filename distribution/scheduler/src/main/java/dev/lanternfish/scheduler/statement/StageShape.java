@@ -3,10 +3,14 @@ package dev.lanternfish.scheduler.statement;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Filter;
 import dev.lanternfish.plan.Fragment;
+import dev.lanternfish.plan.Join;
 import dev.lanternfish.plan.ModelCall;
+import dev.lanternfish.plan.Pace;
 import dev.lanternfish.plan.Partitioning;
 import dev.lanternfish.plan.Project;
 import dev.lanternfish.plan.RemoteSource;
+import dev.lanternfish.plan.Scan;
+import dev.lanternfish.plan.TableWrite;
 import java.util.List;
 
 /** How a fragment's work can be divided into pieces that need nothing from each other. */
@@ -61,6 +65,22 @@ enum StageShape {
   /** Whether its units are ranges of rows, which pieces ask for one by one. */
   boolean dealsSplits() {
     return this == ANY_ROWS || this == RANGES || this == LIMITED;
+  }
+
+  /** Whether a piece's rows may reach its calls in any order. */
+  boolean ignoresOrder(Fragment fragment) {
+    return this == ANY_ROWS
+        && fragment
+            .root()
+            .descendants()
+            .allMatch(
+                node ->
+                    switch (node) {
+                      case ModelCall call -> !call.keepOrder() && call.pace() == Pace.NONE;
+                      case Scan _, RemoteSource _, Filter _, Project _, Join _, TableWrite _ ->
+                          true;
+                      default -> false;
+                    });
   }
 
   private static boolean isSent(DistributedPlan plan, RemoteSource source, Partitioning.Kind kind) {

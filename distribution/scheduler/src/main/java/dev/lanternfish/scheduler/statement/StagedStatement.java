@@ -1,6 +1,5 @@
 package dev.lanternfish.scheduler.statement;
 
-import dev.lanternfish.scheduler.piece.Begun;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.util.concurrent.Uninterruptibles;
@@ -15,6 +14,7 @@ import dev.lanternfish.scheduler.Demand;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
 import dev.lanternfish.scheduler.Submitter;
+import dev.lanternfish.scheduler.piece.Begun;
 import dev.lanternfish.scheduler.piece.CarryOver;
 import dev.lanternfish.scheduler.piece.Coverage;
 import dev.lanternfish.scheduler.piece.Piece;

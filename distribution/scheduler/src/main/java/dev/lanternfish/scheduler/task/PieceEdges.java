@@ -13,7 +13,6 @@ import dev.lanternfish.exec.memory.DiskBuffer;
 import dev.lanternfish.exec.pipeline.OperatorPlanner;
 import dev.lanternfish.exec.pipeline.TaskPlanner;
 import dev.lanternfish.exec.stream.Transform;
-import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.ModelCall;
@@ -74,7 +73,8 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
     this.piece = piece;
     this.site = site;
     this.edges = edges;
-    readAhead = new ReadAhead(site.node().spillDirectory(), newDiskBuffer(), site.turn());
+    readAhead =
+        new ReadAhead(site.node().spillDirectory(), newDiskBuffer(), site.turn(), piece.shuffles());
     List<RemoteSource> sources = spec.fragment().remoteSources();
     for (int i = 0; i < sources.size(); i++) {
       inputs.put(sources.get(i), piece.inputs().get(i));
@@ -214,7 +214,9 @@ final class PieceEdges implements OperatorPlanner, AutoCloseable {
   CompletableFuture<Void> stored(CompletableFuture<Void> driversDone) {
     CompletableFuture<Void> stored = new CompletableFuture<>();
     Futures.allOrFirstFailure(
-        writer instanceof StagedWriter staged ? List.of(driversDone, staged.stored()) : List.of(driversDone),
+        writer instanceof StagedWriter staged
+            ? List.of(driversDone, staged.stored())
+            : List.of(driversDone),
         stored);
     return stored;
   }

@@ -11,8 +11,10 @@ import dev.lanternfish.exec.page.SpooledPage;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import io.trino.spi.Page;
 import java.nio.file.Path;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +28,8 @@ final class ReadAhead implements Inlet, Outlet, AutoCloseable {
   private final Spool disk;
   private final DiskBuffer space;
   private final CompletableFuture<?> turn;
-  private final ArrayDeque<SpooledPage> pages = new ArrayDeque<>();
+  private final boolean shuffles;
+  private final List<SpooledPage> pages = new ArrayList<>();
   private final Signal changed = new Signal();
   private final CompletableFuture<Void> exhausted = new CompletableFuture<>();
   private int writers = 1;
@@ -34,11 +37,13 @@ final class ReadAhead implements Inlet, Outlet, AutoCloseable {
   private long addedBytes;
   private long addedRows;
 
-
   /**
    * @param turn no row leaves before it completes
+   * @param shuffles whether pages leave in random order. If an earlier piece asked about the first
+   *     ones, new calls then begin at once, and not after all of their stored answers.
    */
-  ReadAhead(Path directory, DiskBuffer space, CompletableFuture<?> turn) {
+  ReadAhead(Path directory, DiskBuffer space, CompletableFuture<?> turn, boolean shuffles) {
+    this.shuffles = shuffles;
     this.disk = new Spool(directory);
     this.space = space;
     this.turn = turn;
@@ -87,7 +92,8 @@ final class ReadAhead implements Inlet, Outlet, AutoCloseable {
       if (!turn.isDone() || pages.isEmpty()) {
         return null;
       }
-      SpooledPage entry = pages.remove();
+      SpooledPage entry =
+          pages.remove(shuffles ? ThreadLocalRandom.current().nextInt(pages.size()) : 0);
       page = entry.take();
       heldBytes -= entry.bytes();
       space.add(-entry.bytes());

@@ -303,7 +303,8 @@ final class Task {
   /** The call operator holds a page of rows, which at a low quota lasts for minutes. */
   boolean hasRowsToAsk() {
     return readAhead()
-        .filter(rows -> !rows.isDrained() || counters.startedRows().seen().rows() < rows.addedRows())
+        .filter(
+            rows -> !rows.isDrained() || counters.startedRows().seen().rows() < rows.addedRows())
         .isPresent();
   }
 

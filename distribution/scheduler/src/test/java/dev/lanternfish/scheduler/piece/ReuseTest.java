@@ -1,6 +1,5 @@
 package dev.lanternfish.scheduler.piece;
 
-import java.util.BitSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -40,6 +39,7 @@ import java.net.URI;
 import java.time.Duration;
 import java.time.ZoneOffset;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -214,7 +214,8 @@ class ReuseTest {
 
   @Test
   void rowsWaitAgainWhenTheirPieceIsLost() {
-    var coverage = new Coverage(List.of(new Unit(7, 0, 100), new Unit(8, 1, 30)), List.of(), Begun.NONE);
+    var coverage =
+        new Coverage(List.of(new Unit(7, 0, 100), new Unit(8, 1, 30)), List.of(), Begun.NONE);
     Unit first = coverage.take(Coverage.Line.FRESH);
     assertThat(coverage.waitingRows()).isEqualTo(30);
     coverage.giveBack(List.of(first), Coverage.Line.LOST);

@@ -1,7 +1,7 @@
 package dev.lanternfish.scheduler.statement;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.ArrayListMultimap;
 import com.google.common.collect.Multimap;
@@ -12,9 +12,11 @@ import dev.lanternfish.scheduler.piece.Coverage.Line;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.Unit;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,13 +47,17 @@ final class DealingSimulation {
     final Unit unit;
     final @Nullable Open before;
     final int readAt = now + READING_TICKS + random.nextInt(READING_TICKS);
-    double started;
+    boolean started;
+
+    /** The rows that an earlier piece asked about, and that this one has yet to look up. */
+    double storedLeft;
 
     Open(Peer node, Line line, @Nullable Open before) {
       this.node = node;
       this.line = line;
       this.before = before;
       unit = coverage.take(line);
+      storedLeft = asked[unit.position()];
     }
 
     @Override
@@ -80,7 +86,20 @@ final class DealingSimulation {
     }
 
     boolean isExhausted() {
-      return started >= UNIT_ROWS;
+      return started && storedLeft + UNIT_ROWS - asked[position()] < 1;
+    }
+
+    /** Of its next rows. Only a half-asked piece takes its pages in random order. */
+    double storedShare() {
+      if (storedLeft == 0 || line != Line.HALF_ASKED) {
+        return Math.signum(storedLeft);
+      }
+      return storedLeft / (storedLeft + UNIT_ROWS - asked[position()]);
+    }
+
+    /** The rows that its task can start in a tick. */
+    double pace() {
+      return 1 / (storedShare() / TASK_REPLAYS + (1 - storedShare()) / TASK_ASKS);
     }
 
     boolean hasTurn() {
@@ -91,7 +110,7 @@ final class DealingSimulation {
       if (isExhausted() || !tellsLinesApart) {
         return Line.LOST;
       }
-      return started > 0 && line == Line.FRESH ? Line.HALF_ASKED : line;
+      return started && line == Line.FRESH ? Line.HALF_ASKED : line;
     }
   }
 
@@ -186,26 +205,33 @@ final class DealingSimulation {
 
   /** Returns how many rows were asked about for the first time. */
   private double work() {
-    List<Open> asking = new ArrayList<>();
-    List<Open> replaying = new ArrayList<>();
-    open.stream()
-        .filter(Open::hasTurn)
-        .forEach(piece -> (piece.started < asked[piece.position()] ? replaying : asking).add(piece));
-    double replayed = Math.min(TASK_REPLAYS, OWNERS_REPLAY / replaying.size());
-    for (Open piece : replaying) {
-      piece.started = Math.min(asked[piece.position()], piece.started + replayed);
+    List<Open> running = new ArrayList<>(open.stream().filter(Open::hasTurn).toList());
+    double lookUps =
+        running.stream().mapToDouble(piece -> piece.pace() * piece.storedShare()).sum();
+    double owners = Math.min(1, OWNERS_REPLAY / Math.max(1, lookUps));
+    ToDoubleFunction<Open> pace = piece -> piece.pace() * (piece.storedShare() > 0 ? owners : 1);
+    ToDoubleFunction<Open> wanted = piece -> pace.applyAsDouble(piece) * (1 - piece.storedShare());
+    // The quota is shared evenly among those that want more than their share.
+    running.sort(Comparator.comparingDouble(wanted));
+    double left = QUOTA;
+    for (int i = 0; i < running.size(); i++) {
+      Open piece = running.get(i);
+      double stored = piece.storedShare();
+      double share = Math.min(wanted.applyAsDouble(piece), left / (running.size() - i));
+      double rows = stored == 1 ? pace.applyAsDouble(piece) : share / (1 - stored);
+      double bought = Math.min(share, UNIT_ROWS - asked[piece.position()]);
+      piece.storedLeft = Math.max(0, piece.storedLeft - rows * stored);
+      piece.started = true;
+      asked[piece.position()] += bought;
+      left -= bought;
+      if (bought > 0) {
+        // Owners hedge the stragglers once they have little else to send.
+        boolean hedged = (double) UNITS * UNIT_ROWS - askedRows < 3 * UNIT_ROWS;
+        answeredAt[piece.position()] = now + (hedged ? TICKS_PER_SECOND : SLOWEST_ANSWER_TICKS);
+      }
     }
-    double before = askedRows;
-    for (Open piece : asking) {
-      double share = Math.min(TASK_ASKS, QUOTA / asking.size());
-      piece.started = Math.min(UNIT_ROWS, piece.started + share);
-      askedRows += piece.started - asked[piece.position()];
-      asked[piece.position()] = piece.started;
-      // Owners hedge the stragglers once they have little else to send.
-      boolean hedged = coverage.waitingRows(Line.FRESH) == 0 && share == TASK_ASKS;
-      answeredAt[piece.position()] = now + (hedged ? TICKS_PER_SECOND : SLOWEST_ANSWER_TICKS);
-    }
-    return askedRows - before;
+    askedRows += QUOTA - left;
+    return QUOTA - left;
   }
 
   private void save() {
@@ -231,9 +257,9 @@ final class DealingSimulation {
     return coverage.coveredRows();
   }
 
-  /** The rows that have been asked about, and are neither durable nor in an open piece. */
+  /** The rows that have been asked about, and whose answers a piece has yet to look up. */
   double rowsToReplay() {
-    return askedRows - durableRows() - open.stream().mapToDouble(piece -> piece.started).sum();
+    return coverage.waitingRows() + open.stream().mapToDouble(piece -> piece.storedLeft).sum();
   }
 
   int pieces() {

@@ -1,13 +1,13 @@
 package dev.lanternfish.scheduler.statement;
 
-import dev.lanternfish.scheduler.piece.Coverage.Line;
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.lanternfish.scheduler.piece.Coverage.Line;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** New calls go on beside a replay, however much a fault has left to replay. */

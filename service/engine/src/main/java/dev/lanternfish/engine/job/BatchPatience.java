@@ -23,7 +23,8 @@ final class BatchPatience {
   record Standing(
       double answeredShare, double liveSeconds, double quietSeconds, double usualSeconds) {
     boolean promisesLittle() {
-      return answeredShare >= NEARLY_ALL || (answeredShare >= MOST && quietSeconds > 2 * usualSeconds);
+      return answeredShare >= NEARLY_ALL
+          || (answeredShare >= MOST && quietSeconds > 2 * usualSeconds);
     }
   }
 

@@ -1,8 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import static dev.lanternfish.engine.batch.DeadlinePlan.LIVE_TIME_MARGIN;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Comparators;
@@ -21,6 +18,8 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A job's wait for some of its batches. It watches the catalog, and holds nothing on any worker.

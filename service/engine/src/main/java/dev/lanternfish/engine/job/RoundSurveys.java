@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import java.time.Duration;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.calls.batch.BatchFile;
@@ -24,6 +23,7 @@ import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.planner.explain.SiteEstimate;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;

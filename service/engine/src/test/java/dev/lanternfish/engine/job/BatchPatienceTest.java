@@ -12,7 +12,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A job with a deadline of 300 s waits for 40 batches, whose inputs take 35 s at the live quota. */
+/**
+ * A job with a deadline of 300 s waits for 40 batches, whose inputs take 35 s at the live quota.
+ */
 class BatchPatienceTest {
   private static final int SEEDS = 200;
   private static final int BATCHES = 40;

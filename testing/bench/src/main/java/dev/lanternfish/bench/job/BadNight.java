@@ -43,7 +43,8 @@ final class BadNight implements AutoCloseable {
                 });
   }
 
-  private static void run(LocalCluster cluster, long takeoverStep) throws IOException, InterruptedException {
+  private static void run(LocalCluster cluster, long takeoverStep)
+      throws IOException, InterruptedException {
     List<LocalNode> workers = cluster.nodes(Role.WORKER);
     long start = System.nanoTime();
     for (int step = 1; ; step++) {
