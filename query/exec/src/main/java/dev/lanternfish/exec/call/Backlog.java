@@ -27,6 +27,15 @@ final class Backlog {
   /** A new operator starts as if it had had this much of its even share of the quota. */
   private static final double FIRST_SHARE = 0.5;
 
+  /**
+   * But with no more than so many asks, or requests of many. Where the quota is more than the cores
+   * can use, each piece of a job would ask for all its rows at once, and no queue would ever hold
+   * the next one back. See journal/short-queues.md.
+   */
+  private static final int MOST_FIRST_ASKS = 4096;
+
+  private static final int MOST_FIRST_REQUESTS = 256;
+
   /** Stored and shared answers need no permit, so they get only what covers a look-up. */
   private static final double LOOK_UP_SECONDS = 0.1;
 
@@ -110,15 +119,17 @@ final class Backlog {
     this.sites = sites;
     int company = sites.stream().mapToInt(CallSite::company).max().orElse(0);
     fuses = company > 0;
+    int rowsPerRequest =
+        sites.stream().mapToInt(site -> QuotaRate.rowsPerRequest(site.model())).max().orElse(1);
     // Under a low limit, fewer would leave in small requests, and so never show that more are
     // wanted.
-    this.fewest =
-        sites.stream()
-            .mapToInt(site -> QuotaRate.rowsPerRequest(site.model()))
-            .reduce(fewest * (1 + company), Math::max);
+    this.fewest = Math.max(fewest * (1 + company), rowsPerRequest);
     paidMemoryNanos = MEMORY_NANOS * QuotaRate.secondsPerTurn(sites.getFirst().model());
     evenShare = rowsPerSecond * (1 + company);
-    recentlyPaid = FIRST_SHARE * evenShare;
+    recentlyPaid =
+        Math.min(
+            FIRST_SHARE * evenShare,
+            Math.max(MOST_FIRST_ASKS, MOST_FIRST_REQUESTS * rowsPerRequest));
   }
 
   /** Opens the pages for some of its calls at one site. */

@@ -147,6 +147,16 @@ class BacklogTest {
     assertThat(queue).hasSizeBetween(least, most);
   }
 
+  /** Each piece of a job has new operators, which end after a second or two. */
+  @Test
+  void aNewOperatorAsksForFewRowsUnderAQuotaThatItCannotFillAndSoonGoesAtFullSpeed() {
+    backlog = new Backlog(owners, List.of(SITE), 500_000, 16, true);
+    pages = backlog.open(SITE, new Inbox().listener(0));
+
+    assertThat(backlog.room()).isLessThan(7_000);
+    assertThat(run(1, 100_000, false)).isGreaterThan(90_000);
+  }
+
   private long secondInWhich300GetStuck() {
     for (int i = 0; i < 300 && queue.pollLast() != null; i++) {
       stuck++;
