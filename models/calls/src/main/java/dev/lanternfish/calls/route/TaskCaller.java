@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 /** One task's calls, at all its sites. */
 final class TaskCaller implements ModelCaller, SiteCaller.Task {
 
-  /** Past this, long texts wait on disk. */
+  /** Past this much of them, long texts wait on disk. */
   private static final int TEXT_BYTES_IN_MEMORY = 4 << 20;
 
   private final SiteCaller.Services services;

@@ -8,11 +8,15 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the texts of waiting calls: in memory up to a bound, and the long ones on disk past it. */
+/**
+ * Keeps the texts of waiting calls. Short ones stay in memory, and their holder bounds them. Long
+ * ones stay there up to a bound of their own, and go to disk past it.
+ */
 public final class Texts {
   private final Spool spool;
   private final long memoryLimit;
-  private final AtomicLong memoryBytes = new AtomicLong();
+  private final AtomicLong shortBytes = new AtomicLong();
+  private final AtomicLong longBytes = new AtomicLong();
 
   public Texts(Spool spool, long memoryLimit) {
     this.spool = spool;
@@ -21,12 +25,20 @@ public final class Texts {
 
   /** Any thread. */
   public long memoryBytes() {
-    return memoryBytes.get();
+    return shortBytes.get() + longBytes.get();
   }
 
   /** Whether a text of this length would go to disk now. */
   public boolean wouldSpool(int length) {
-    return length >= Spool.WORTHWHILE_BYTES && memoryBytes.get() + length > memoryLimit;
+    return isLong(length) && longBytes.get() + length > memoryLimit;
+  }
+
+  private static boolean isLong(int length) {
+    return length >= Spool.WORTHWHILE_BYTES;
+  }
+
+  private AtomicLong countFor(int length) {
+    return isLong(length) ? longBytes : shortBytes;
   }
 
   /**
@@ -38,17 +50,21 @@ public final class Texts {
     if (wouldSpool(text.length())) {
       return new Text(text.length(), null, spool.add(text));
     }
-    memoryBytes.addAndGet(text.length());
+    countFor(text.length()).addAndGet(text.length());
     return new Text(text.length(), text.isCompact() ? text.byteArray() : text.getBytes(), null);
   }
 
-  /** Releases many with one change of the count, for which threads contend. */
+  /** Releases many with one change of the count of short ones, for which threads contend. */
   public void release(List<Text> many) {
     long freed = 0;
     for (Text text : many) {
-      freed += text.drop();
+      if (isLong(text.length)) {
+        text.release();
+      } else {
+        freed += text.drop();
+      }
     }
-    memoryBytes.addAndGet(-freed);
+    shortBytes.addAndGet(-freed);
   }
 
   /** One kept text. Only one thread at a time may read or release it. */
@@ -80,7 +96,7 @@ public final class Texts {
 
     /** May be called more than once. */
     public void release() {
-      memoryBytes.addAndGet(-drop());
+      countFor(length).addAndGet(-drop());
     }
 
     /** Returns the bytes of memory that this frees. */
