@@ -33,7 +33,13 @@ public sealed interface ThoughtEnd {
     // That API returns thoughts in blocks of their own.
     return model.gateway().api() == Gateway.Api.ANTHROPIC
         ? new None()
-        : Undeclared.of(question.instruction(), texts);
+        : new Undeclared(ImmutableSet.copyOf(Undeclared.tagsIn(question.instruction())))
+            .with(texts);
+  }
+
+  /** The same for a request that also has these texts, which are UTF-8. */
+  default ThoughtEnd with(List<byte[]> texts) {
+    return this;
   }
 
   /** The reply without the one thought that it is sure to start with, if any. */
@@ -144,7 +150,6 @@ public sealed interface ThoughtEnd {
         Pattern.compile(
             "<think>|(?:</|\\[/|<[|｜]|◁)[^\\s<>\\[\\]|｜◁▷]{0,60}+(?:[|｜]?>|[]▷])?|\\w{0,30}+[|｜]>");
 
-    private static final Undeclared WITHOUT_TAGS = new Undeclared(Set.of());
     private static final VarHandle LONGS =
         MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long EACH_BYTE = 0x0101010101010101L;
@@ -152,14 +157,17 @@ public sealed interface ThoughtEnd {
     /** The second byte of the triangle in {@link #SIGNS_OF_TAGS}. */
     private static final int OF_TRIANGLE = 0x97;
 
-    private static Undeclared of(String instruction, List<byte[]> texts) {
-      List<String> tags = new ArrayList<>(tagsIn(instruction));
+    @Override
+    public ThoughtEnd with(List<byte[]> texts) {
+      List<String> tags = new ArrayList<>();
       for (byte[] text : texts) {
         if (mayHaveTags(text)) {
           tags.addAll(tagsIn(new String(text, UTF_8)));
         }
       }
-      return tags.isEmpty() ? WITHOUT_TAGS : new Undeclared(ImmutableSet.copyOf(tags));
+      return tags.isEmpty()
+          ? this
+          : new Undeclared(ImmutableSet.copyOf(Iterables.concat(requestTags, tags)));
     }
 
     /** Every sign has an angle bracket, a square one or a triangle, and few texts have any. */

@@ -56,6 +56,7 @@ final class ChatPrompt implements Prompt {
   private final Dialect dialect;
   private final ChatAnswers answers;
   private final boolean wantsLogprobs;
+  private final ThoughtEnd thoughtEndWithoutTexts;
   private Wording.Schema schema;
   private int schemaRefusalsToIgnore;
   private Wording single;
@@ -76,6 +77,7 @@ final class ChatPrompt implements Prompt {
     this.shape = shape;
     this.dialect = dialect;
     wantsLogprobs = model.logprobs() && Logprobs.areWantedFor(shape);
+    thoughtEndWithoutTexts = ThoughtEnd.of(model, question, List.of());
     answers = new ChatAnswers(shape, question.size().requested());
     schema =
         model.structuredOutput() == Model.StructuredOutput.SCHEMA
@@ -325,12 +327,12 @@ final class ChatPrompt implements Prompt {
         ChatApi.Request request, Tier tier, List<byte[]> texts, long inputTokens, boolean isProbe) {
       this.isProbe = isProbe;
       rows = texts.size();
-      thoughtEnd = ThoughtEnd.of(model, question, texts);
+      thoughtEnd = thoughtEndWithoutTexts.with(texts);
       thoughtEndOfRows =
           rows > 1
                   && shape instanceof AnswerShape.Text
-                  && !thoughtEnd.equals(ThoughtEnd.of(model, question, List.of()))
-              ? texts.stream().map(text -> ThoughtEnd.of(model, question, List.of(text))).toList()
+                  && !thoughtEnd.equals(thoughtEndWithoutTexts)
+              ? texts.stream().map(text -> thoughtEndWithoutTexts.with(List.of(text))).toList()
               : Collections.nCopies(rows, thoughtEnd);
       this.tier = tier;
       cap = request.cap();
