@@ -24,6 +24,10 @@ import java.util.stream.Stream;
 public final class PlannedQuery {
   private final DistributedPlan plan;
   private final PlanText text;
+
+  /** The tree that is printed, which is that of {@link #text} unless rows are hidden. */
+  private Supplier<PlanText> shown;
+
   private final List<SiteEstimate> sites;
 
   /**
@@ -60,6 +64,7 @@ public final class PlannedQuery {
     this.resume = resume;
     this.plan = plan;
     this.text = text;
+    this.shown = () -> text;
     this.sites = sites;
     this.report = report;
   }
@@ -99,18 +104,26 @@ public final class PlannedQuery {
   }
 
   /** The same plan, which prints the tree of another, whatever is decided about it later. */
-  PlannedQuery shownAs(PlannedQuery other) {
-    return new PlannedQuery(
-        plan,
-        other.text,
-        sites,
-        report,
-        proxySites,
-        logical,
-        parts,
-        estimator,
-        sampling,
-        resume.andThen(decided -> decided.shownAs(other)));
+  PlannedQuery shownAs(Supplier<PlannedQuery> other) {
+    var same =
+        new PlannedQuery(
+            plan,
+            text.showsRows() ? other.get().text : text,
+            sites,
+            report,
+            proxySites,
+            logical,
+            parts,
+            estimator,
+            sampling,
+            resume.andThen(decided -> decided.shownAs(other)));
+    same.shown = () -> other.get().text;
+    return same;
+  }
+
+  /** Makes the tree that is printed, so that this can be done while the plan runs. */
+  public void prepareText() {
+    var _ = shown.get();
   }
 
   /** False if a view hides rows from the user. */
@@ -136,7 +149,7 @@ public final class PlannedQuery {
         text.showsRows() || sites.isEmpty() || pricesVisibleRows
             ? report.apply(storedShare).estimated()
             : List.of("Model calls are not estimated, for the same reason.");
-    return Stream.concat(text.lines(List.of()).stream(), calls.stream()).toList();
+    return Stream.concat(shown.get().lines(List.of()).stream(), calls.stream()).toList();
   }
 
   /** The same plan, with the estimates of another that makes some of its calls. */
@@ -180,8 +193,11 @@ public final class PlannedQuery {
   }
 
   private PlannedQuery withReport(Function<StoredShares, CallReport> other) {
-    return new PlannedQuery(
-        plan, text, sites, other, proxySites, logical, parts, estimator, sampling, resume);
+    var same =
+        new PlannedQuery(
+            plan, text, sites, other, proxySites, logical, parts, estimator, sampling, resume);
+    same.shown = shown;
+    return same;
   }
 
   /**
@@ -191,7 +207,7 @@ public final class PlannedQuery {
   public List<String> explainAnalyze(
       List<List<Long>> rowsByNode, Map<Integer, CallStats> callsBySite, CallStats samples) {
     return Stream.concat(
-            text.lines(rowsByNode).stream(),
+            shown.get().lines(rowsByNode).stream(),
             new CallReport(sites, Map.of(), List.of())
                 .measured(callsBySite, samples, text.showsRows()).stream())
         .toList();

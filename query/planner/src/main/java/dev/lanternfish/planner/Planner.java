@@ -115,7 +115,7 @@ public final class Planner {
     return SecretViews.areIn(named)
         ? planWith
             .apply(new BlindStatistics(environment))
-            .shownAs(planWith.apply(new NominalStatistics()))
+            .shownAs(Suppliers.memoize(() -> planWith.apply(new NominalStatistics())))
         : planWith.apply(environment);
   }
 

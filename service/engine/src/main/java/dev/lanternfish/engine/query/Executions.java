@@ -150,6 +150,11 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
       execution.searchOrder().allowLearning();
     }
     scope.tracked().attach(plan, execution, purpose);
+    if (!plan.showsRows()) {
+      try (var _ = scope.tracked().cancellation()) {
+        plan.prepareText();
+      }
+    }
     return new RowStream() {
       private boolean paced;
       private boolean toldOfOrder;
