@@ -81,7 +81,7 @@ public record Access(
   }
 
   /** The roles that may read at least one column. */
-  Stream<String> readers() {
+  public Stream<String> readers() {
     return Streams.concat(
         Stream.of(owner),
         grants.keySet().stream().filter(role -> of(role).contains(Privilege.SELECT)),

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.access;
 
+import static java.util.function.Predicate.not;
+
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
@@ -121,7 +123,9 @@ public final class Authorizer {
               .flatMap(name -> scope.names().index(name).stream())
               .map(index -> index.table(scope.transaction().tableCatalog()))
               .flatMap(table -> ownerOf(new QualifiedName(table.schema(), table.name())));
-      case SchemaStatement.OnPolicy policy -> ownerOf(policy.table());
+      case SchemaStatement.CreatePolicy create when create.restrictive() -> ownerOf(create.table());
+      case SchemaStatement.OnPolicy policy ->
+          Stream.concat(ownerOf(policy.table()), widening(policy.table()));
       case SchemaStatement.Compact compact -> ownerOf(compact.name());
       case SchemaStatement.CreateSchema create ->
           create.name().equals(scope.role()) || skipsCreating(create)
@@ -154,10 +158,20 @@ public final class Authorizer {
               function ->
                   new RequiredPrivilege.OnOverloads(new QualifiedName(function.schema(), newName)));
     }
+    if (alteration.equals(new Alteration.EnableRowSecurity(false))) {
+      return widening(relation);
+    }
     // A view runs with its owner's privileges, so it cannot be handed to just anyone.
     return alteration instanceof Alteration.SetOwner(String owner)
         ? sharing(memberOf(List.of(owner), "give a relation to a role that they are not in"))
         : Stream.of();
+  }
+
+  /** A change that may show a table's readers more rows is as good as a grant. */
+  private Stream<RequiredPrivilege> widening(QualifiedName table) {
+    return scope.names().find(table).stream()
+        .filter(found -> found.access().readers().anyMatch(not(found.access().owner()::equals)))
+        .map(_ -> new RequiredPrivilege.Sharing());
   }
 
   private Stream<RequiredPrivilege> accessNeeds(AccessStatement statement) {

@@ -324,6 +324,11 @@ class RowPoliciesTest {
     try {
       assertFails(ana, "INSERT INTO shared TABLE t", DENIED);
       ana.run("CREATE TABLE unshared AS TABLE t");
+      assertFails(keeper, "ALTER TABLE t DISABLE ROW LEVEL SECURITY", DENIED);
+      assertFails(keeper, "CREATE POLICY everyone ON t USING (true)", DENIED);
+      assertFails(keeper, "ALTER POLICY by_region ON t USING (true)", DENIED);
+      keeper.run("CREATE POLICY low ON t AS RESTRICTIVE USING (id < 9)");
+      assertFails(keeper, "DROP POLICY low ON t", DENIED);
     } finally {
       admin.run("ALTER SYSTEM SET users_may_share = on");
     }

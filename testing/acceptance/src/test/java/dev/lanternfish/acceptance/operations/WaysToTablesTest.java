@@ -97,6 +97,7 @@ class WaysToTablesTest {
         .isSubsetOf(
             "AppliedPolicies",
             "AuditLog",
+            "ColumnPrivileges",
             "ColumnRules",
             "Copies",
             "IndexCommands",
