@@ -179,9 +179,7 @@ public final class CatalogSnapshot {
 
   /** With the keys of another part of the same version. */
   CatalogSnapshot union(CatalogSnapshot part) {
-    SortedMap<String, Versioned> both = new TreeMap<>(entries);
-    both.putAll(part.entries);
-    return new CatalogSnapshot(version, lastEntry, both);
+    return new CatalogSnapshot(version, lastEntry, entries.plusAll(part.entries));
   }
 
   /** This version as the log has it, without the changes that {@link #with} has added. */
