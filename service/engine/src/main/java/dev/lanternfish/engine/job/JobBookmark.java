@@ -60,18 +60,8 @@ final class JobBookmark {
     trial.bookmark(
         key ->
             own.contains(key)
-                || (!startsWithAny(key, OF_JOBS)
-                    && (readsAllRelations || !startsWithAny(key, OF_RELATIONS))));
-  }
-
-  /** A loop, since it sees every key of the catalog for each job. */
-  private static boolean startsWithAny(String key, List<String> prefixes) {
-    for (String prefix : prefixes) {
-      if (key.startsWith(prefix)) {
-        return true;
-      }
-    }
-    return false;
+                || (OF_JOBS.stream().noneMatch(key::startsWith)
+                    && (readsAllRelations || OF_RELATIONS.stream().noneMatch(key::startsWith))));
   }
 
   /** Those that it names, and all that these use. A call is bound among all its overloads. */

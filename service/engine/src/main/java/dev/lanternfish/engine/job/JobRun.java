@@ -386,15 +386,15 @@ final class JobRun {
       // A job that wrote no row still commits its receipt.
       work.change(_ -> {});
       Edit receipt = receipt();
-      Edit last =
+      commit(
+          work,
           catalog -> {
             receipt.apply(catalog);
             if (recheck != null && recheck.leftOut() > 0) {
               catalog.put(
                   JobDefinition.KEYSPACE, job.name(), current.leavingOut(recheck.leftOut()));
             }
-          };
-      CommitPlaces.inTurn(services.coordinators().self(), work, tracked, () -> commit(work, last));
+          });
     }
   }
 

@@ -57,11 +57,6 @@ final class Pipeline {
             .noneMatch(down -> readySince(down).isBefore(since));
   }
 
-  /** The step of this name, if there is one and it is due. */
-  Optional<Schedule> due(String name, Instant now) {
-    return Optional.ofNullable(steps.get(name)).filter(step -> isDue(step, now));
-  }
-
   /**
    * Whether it has a new commit of each job that it names, and neither it nor any above it runs.
    */

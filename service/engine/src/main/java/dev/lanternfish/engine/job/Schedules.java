@@ -12,16 +12,17 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Starts the runs that are due. One commit both starts a run and moves its schedule on, so a tick
@@ -33,7 +34,8 @@ public final class Schedules {
   public static final Duration INTERVAL = Duration.ofMillis(100);
 
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
-  private static final int CHECKS_PER_USER = 16;
+  private static final int STARTS_PER_USER = 4;
+  private static final Logger LOG = LoggerFactory.getLogger(Schedules.class);
 
   /** Tells a schedule from a dropped one of its name. */
   private record Submission(String name, Instant time) {}
@@ -51,7 +53,7 @@ public final class Schedules {
   private final LoadingCache<String, Semaphore> shares =
       CacheBuilder.newBuilder()
           .weakValues()
-          .build(CacheLoader.from(() -> new Semaphore(CHECKS_PER_USER)));
+          .build(CacheLoader.from(() -> new Semaphore(STARTS_PER_USER)));
 
   private long polledVersion;
   private long polledNanos = System.nanoTime();
@@ -108,8 +110,7 @@ public final class Schedules {
   }
 
   /**
-   * Checks each due run on a thread of its own, so that none holds up another user's. A user's runs
-   * then start together.
+   * Starts each due run on a thread of its own, so that none holds up another user's.
    *
    * @return completes once all have had their turn, with the error of any that stays due
    */
@@ -120,40 +121,36 @@ public final class Schedules {
   private CompletableFuture<Void> startDueRuns(InstantSource clock, Predicate<Schedule> among) {
     var catalog = new CatalogView(services.catalog().cached());
     var pipeline = new Pipeline(catalog);
-    Map<String, RunStarts> starts = new HashMap<>();
     List<CompletableFuture<Void>> turns = new ArrayList<>();
     for (Schedule schedule : catalog.list(Schedule.KEYSPACE).stream().filter(among).toList()) {
       Instant now = clock.instant();
-      var key = new Submission(schedule.name(), schedule.template().now());
-      boolean due = pipeline.isDue(schedule, now);
-      // It is left alone until its last turn has ended.
-      if ((due || schedule.corrected(catalog, now).isPresent()) && busy.add(key)) {
-        CompletableFuture<Void> turn =
-            due
-                ? starts
-                    .computeIfAbsent(schedule.user(), _ -> new RunStarts(services, jobs, clock))
-                    .add(schedule.name(), turnsOf(schedule))
-                : CompletableFuture.runAsync(() -> correct(schedule, now), turnsOf(schedule));
-        turns.add(turn.whenComplete((_, _) -> busy.remove(key)));
+      if (pipeline.isDue(schedule, now)) {
+        turns.add(inTurn(schedule, () -> start(schedule.name(), clock)));
+      } else if (schedule.corrected(catalog, now).isPresent()) {
+        turns.add(inTurn(schedule, () -> correct(schedule, now)));
       }
     }
-    starts.values().forEach(ofUser -> Thread.startVirtualThread(ofUser::startAll));
     return CompletableFuture.allOf(turns.toArray(CompletableFuture[]::new));
   }
 
-  /** Runs steps for a schedule's user, a few at a time. */
-  private Executor turnsOf(Schedule schedule) {
+  /** Does nothing if the schedule's last turn has not ended. */
+  private CompletableFuture<Void> inTurn(Schedule schedule, Runnable step) {
+    var key = new Submission(schedule.name(), schedule.template().now());
+    if (!busy.add(key)) {
+      return CompletableFuture.completedFuture(null);
+    }
     Semaphore share = shares.getUnchecked(schedule.user());
-    return step ->
-        Thread.startVirtualThread(
-            () -> {
-              share.acquireUninterruptibly();
-              try {
-                step.run();
-              } finally {
-                share.release();
-              }
-            });
+    return CompletableFuture.runAsync(
+        () -> {
+          share.acquireUninterruptibly();
+          try {
+            step.run();
+          } finally {
+            share.release();
+            busy.remove(key);
+          }
+        },
+        Thread::startVirtualThread);
   }
 
   private void correct(Schedule seen, Instant now) {
@@ -164,5 +161,49 @@ public final class Schedules {
                 .flatMap(latest -> latest.corrected(catalog, now))
                 .ifPresent(moved -> moved.put(catalog));
     services.catalog().commit(move::changeOf);
+  }
+
+  /** The decision is made again on the run's own snapshot, and once more in its commit. */
+  private void start(String name, InstantSource clock) {
+    try (var trial = new JobTrial(services)) {
+      // Read once, since the clock may be stepped meanwhile.
+      Instant now = clock.instant();
+      CatalogView snapshot = trial.transaction().catalog();
+      if (!(due(snapshot, name, now).orElse(null) instanceof Schedule due)
+          || jobs.runningJobs().size() >= Jobs.MAX_RUNNING) {
+        return;
+      }
+      var next =
+          new ScheduledRun(
+              services,
+              due,
+              trial,
+              now,
+              due.dueSince(now),
+              run -> run.with(run.check(services, name, due.user(), trial.transaction())));
+      Edit start =
+          catalog -> {
+            if (next.isNextIn(catalog)
+                && next.hasSeenAllIn(catalog)
+                && due(catalog, name, now)
+                    .filter(latest -> Objects.equals(latest.next(), due.next()))
+                    .isPresent()) {
+              next.start(catalog);
+              catalog.update(Schedule.KEYSPACE, name, started -> started.dueAfter(clock.instant()));
+            }
+          };
+      var after = new CatalogView(services.catalog().commit(start::changeOf));
+      if (after.get(JobEntry.KEYSPACE, name).filter(next::is).isPresent()) {
+        LOG.info("Schedule {} was due at {}", name, due.dueSince(now));
+        next.deleteFilesOfLastRun();
+      }
+    }
+    jobs.reconcile();
+  }
+
+  private static Optional<Schedule> due(CatalogView catalog, String name, Instant now) {
+    return catalog
+        .get(Schedule.KEYSPACE, name)
+        .filter(schedule -> new Pipeline(catalog).isDue(schedule, now));
   }
 }

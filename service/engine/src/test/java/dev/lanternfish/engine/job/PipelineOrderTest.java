@@ -9,14 +9,12 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.statement.JobStatement.Trigger;
 import dev.lanternfish.store.InMemoryStore;
-import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,13 +26,11 @@ class PipelineOrderTest {
   private static final String WORK = " AS INSERT INTO t SELECT generate_series(1, 9)";
 
   private final AtomicInteger requests = new AtomicInteger();
-  private final AtomicInteger bookmarkReads = new AtomicInteger();
   private final InMemoryStore store =
       new InMemoryStore() {
         @Override
         public Optional<byte[]> get(String key) {
           requests.incrementAndGet();
-          bookmarkReads.addAndGet(key.startsWith("catalog/bookmarks/") ? 1 : 0);
           return super.get(key);
         }
 
@@ -92,22 +88,6 @@ class PipelineOrderTest {
 
   private void nextNight() {
     now = now.plus(Duration.ofDays(1));
-  }
-
-  @Test
-  void manyStepsStartTogetherAndShareOneReadOfTheirSnapshot() {
-    List<String> steps = IntStream.range(0, 60).mapToObj(i -> "step" + i).toList();
-    steps.forEach(step -> node.run("SUBMIT JOB " + step + " AFTER load" + WORK));
-    node.tick(now);
-    commit("load");
-    node.tick(now);
-
-    assertThat(running()).containsExactlyInAnyOrderElementsOf(steps);
-    CatalogSnapshot started = node.catalog.snapshot();
-    assertThat(steps.stream().map(step -> started.version(JobEntry.KEYSPACE.key(step))).distinct())
-        .hasSizeLessThan(steps.size() / 2);
-    steps.forEach(this::commit);
-    assertThat(bookmarkReads).hasValueLessThan(steps.size() * steps.size() / 3);
   }
 
   @Test

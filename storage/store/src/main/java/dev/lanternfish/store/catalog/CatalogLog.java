@@ -11,6 +11,7 @@ import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.CatalogSnapshot.Versioned;
 import java.time.Instant;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -69,7 +70,6 @@ final class CatalogLog {
   }
 
   private final ObjectStore store;
-  private final BookmarkReader bookmarks = new BookmarkReader();
   private final SpareEntries spares;
   private final RecentEntries recent = new RecentEntries();
 
@@ -248,10 +248,15 @@ final class CatalogLog {
   private record Bookmarked(Optional<CatalogSnapshot> union, Optional<String> missing) {}
 
   private Bookmarked readBookmarks(long version, List<Bookmark> needed) {
-    BookmarkReader.Joined joined =
-        bookmarks.join(store.list(bookmarkStem(version)), key -> readCopy(key, version));
-    Set<String> found = joined.found();
-    Optional<CatalogSnapshot> all = joined.union();
+    Set<String> found = new HashSet<>();
+    CatalogSnapshot union = null;
+    for (ObjectStore.Listed file : store.list(bookmarkStem(version))) {
+      if (readCopy(file.key(), version).orElse(null) instanceof CatalogSnapshot part) {
+        found.add(file.key());
+        union = union == null ? part : union.union(part);
+      }
+    }
+    Optional<CatalogSnapshot> all = Optional.ofNullable(union);
     return new Bookmarked(
         all,
         needed.stream()

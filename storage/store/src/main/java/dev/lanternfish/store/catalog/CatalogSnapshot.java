@@ -179,7 +179,9 @@ public final class CatalogSnapshot {
 
   /** With the keys of another part of the same version. */
   CatalogSnapshot union(CatalogSnapshot part) {
-    return new CatalogSnapshot(version, lastEntry, entries.plusAll(part.entries));
+    SortedMap<String, Versioned> both = new TreeMap<>(entries);
+    both.putAll(part.entries);
+    return new CatalogSnapshot(version, lastEntry, both);
   }
 
   /** This version as the log has it, without the changes that {@link #with} has added. */
