@@ -211,6 +211,29 @@ class QuarantineTest {
     assertThat(quarantined).isGreaterThan(20);
   }
 
+  @Test
+  void aCsvThatIsCutInsideAColumnsNameKeepsNoOtherFileOut() throws IOException {
+    arrive("first", "id,body\n1,a\n");
+    arrive("cut in the first load", "id,bod");
+    load("csv");
+    for (String cut : List.of("i", "id,", "id,b", "id,\"bo", "\uFEFFid,bo")) {
+      arrive("cut " + cut.hashCode(), cut);
+    }
+    arrive("empty export", "id,body");
+    arrive("empty export with a line break", "id,body\r\n");
+    arrive("second", "id,body\n2,b");
+    load("csv");
+
+    assertThat(ids()).containsExactly(1L, 2L);
+    assertThat(states())
+        .hasSize(10)
+        .allSatisfy(
+            (name, state) ->
+                assertThat(state)
+                    .as(name)
+                    .isEqualTo(name.startsWith("cut") ? "quarantined" : "loaded"));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3})
   void racingLoadsRepairsAndForgettingLoseAndDoubleNoRow(int seed) throws IOException {

@@ -48,6 +48,9 @@ final class CsvFile implements TextFile {
   private final List<String> names = new ArrayList<>();
   private final long headerLine;
 
+  /** Whether its header ends with a delimiter. */
+  private boolean padded;
+
   /** A spreadsheet's empty rows are layout, while those that COPY writes are rows of NULLs. */
   private final boolean fromSpreadsheet;
 
@@ -73,7 +76,6 @@ final class CsvFile implements TextFile {
     Lookahead ahead = new Lookahead(records.without(line -> line.number() <= skip));
     List<Line> sample = ahead.sample().stream().filter(line -> !line.isEmpty()).toList();
 
-    boolean padded = false;
     if (hasHeader && !sample.isEmpty()) {
       Line header = header(sample, options, settled.character("delimiter", ','));
       written = header.withoutEmptyFieldsAfter(0).names();
@@ -237,7 +239,7 @@ final class CsvFile implements TextFile {
   }
 
   @Override
-  public long verify() {
+  public long verify(Set<String> knownNames) {
     long rows = 0;
     for (; next() instanceof Line line; rows++) {
       CancellationCheck.spend(1);
@@ -249,6 +251,13 @@ final class CsvFile implements TextFile {
               null);
         }
       }
+    }
+    // Some programs write an empty export as a header without a line break.
+    if (rows == 0
+        && !written.isEmpty()
+        && records.endedInLine()
+        && (padded || !knownNames.contains(names.getLast()))) {
+      throw MalformedFile.at(headerLine, "the file is cut off within its header");
     }
     return rows;
   }

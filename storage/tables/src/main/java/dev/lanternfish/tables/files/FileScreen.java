@@ -30,7 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Reads a file to its end, to see whether it is well formed. It knows nothing of other files. */
+/** Reads a file to its end, to see whether it is well formed. */
 public final class FileScreen {
   /** The Parquet reader gives these for a file's own bytes. */
   private static final Set<SqlState> OF_PARQUET =
@@ -54,15 +54,16 @@ public final class FileScreen {
    * What is malformed in a file, if anything is. A doubt, a limit or a missing feature ends the
    * look with no verdict, and is for the load itself to report.
    *
+   * @param knownNames see {@link TextFile#verify}
    * @throws SqlException for any other failure, such as the store's or the heap's
    */
   public Optional<SqlException> fault(
-      ScanSource.Format format, ScanSource.File file, TextOptions options) {
+      ScanSource.Format format, ScanSource.File file, TextOptions options, Set<String> knownNames) {
     try {
       if (format == ScanSource.Format.PARQUET) {
         readParquet(file);
       } else {
-        readText(format, file, options);
+        readText(format, file, options, knownNames);
       }
       return Optional.empty();
     } catch (SqlException e) {
@@ -85,13 +86,14 @@ public final class FileScreen {
                 && causes.stream().noneMatch(StoreException.class::isInstance));
   }
 
-  private void readText(ScanSource.Format format, ScanSource.File file, TextOptions options) {
+  private void readText(
+      ScanSource.Format format, ScanSource.File file, TextOptions options, Set<String> knownNames) {
     try (InputStream input = locations.resolve(file).stream(file.bytes())) {
       Iterator<Unpacking.Part> parts = naming(file, "", () -> Unpacking.parts(input, options));
       while (naming(file, "", parts::hasNext)) {
         Unpacking.Part part = parts.next();
         try (InputStream text = new BufferedInputStream(part.text())) {
-          var _ = naming(file, part.name(), () -> verify(format, text, options));
+          var _ = naming(file, part.name(), () -> verify(format, text, options, knownNames));
         }
       }
     } catch (IOException e) {
@@ -99,7 +101,8 @@ public final class FileScreen {
     }
   }
 
-  private static long verify(ScanSource.Format format, InputStream text, TextOptions options) {
+  private static long verify(
+      ScanSource.Format format, InputStream text, TextOptions options, Set<String> knownNames) {
     try {
       text.mark(HEAD_BYTES);
       String head = new String(text.readNBytes(HEAD_BYTES), ISO_8859_1);
@@ -110,7 +113,7 @@ public final class FileScreen {
     } catch (IOException e) {
       throw TextOptions.unreadable(e);
     }
-    return TextFile.of(format, text, options).verify();
+    return TextFile.of(format, text, options).verify(knownNames);
   }
 
   /** A column at a time, which takes least memory. */

@@ -155,7 +155,7 @@ final class JsonFile implements TextFile {
   }
 
   @Override
-  public long verify() {
+  public long verify(Set<String> knownNames) {
     IOSupplier<Boolean> pass =
         () -> {
           Set<String> names = new HashSet<>();

@@ -34,8 +34,12 @@ sealed interface TextFile permits CsvFile, JsonFile {
       BooleanSupplier mayGoOn,
       Consumer<Collection<String>> records);
 
-  /** Reads all its records for their syntax alone, and counts them. */
-  long verify();
+  /**
+   * Reads all its records for their syntax alone, and counts them.
+   *
+   * @param knownNames the columns of earlier files, which tell a whole header from a cut one
+   */
+  long verify(Set<String> knownNames);
 
   /**
    * What a scan wants of a file.

@@ -12,6 +12,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.tables.files.FileScreen;
+import dev.lanternfish.tables.files.KnownColumn;
 import dev.lanternfish.tables.io.Location;
 import dev.lanternfish.tables.text.TextOptions;
 import java.time.Duration;
@@ -23,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
+import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -58,7 +60,7 @@ final class Quarantine {
 
   private static final Duration CANCEL_POLL = Duration.ofMillis(50);
 
-  private record Reading(ScanSource.File file, String how) {}
+  private record Reading(ScanSource.File file, String how, Set<String> knownNames) {}
 
   private final FileScreen screen;
 
@@ -95,6 +97,10 @@ final class Quarantine {
   /** Reads the files side by side, and stops if this thread's statement does. */
   List<QuarantinedFile> find(
       Loads.Call call, List<ScanSource.File> files, LoadedFiles.Lookup loaded) {
+    Set<String> knownNames =
+        loaded.columns().byName().values().stream()
+            .map(KnownColumn::written)
+            .collect(Collectors.toSet());
     var stopped = new CompletableFuture<SqlException>();
     CompletableFuture<List<QuarantinedFile>> found =
         CompletableFuture.supplyAsync(
@@ -107,7 +113,7 @@ final class Quarantine {
                                 .gather(
                                     Gatherers.mapConcurrent(
                                         small ? SMALL_AT_ONCE : LARGE_AT_ONCE,
-                                        file -> judge(call, file, loaded, stopped))))
+                                        file -> judge(call, file, loaded, knownNames, stopped))))
                     .flatMap(Optional::stream)
                     .toList(),
             Thread::startVirtualThread);
@@ -131,15 +137,16 @@ final class Quarantine {
       Loads.Call call,
       ScanSource.File file,
       LoadedFiles.Lookup loaded,
+      Set<String> knownNames,
       CompletableFuture<SqlException> stopped) {
-    var reading = new Reading(file, readingOf(call));
+    var reading = new Reading(file, readingOf(call), knownNames);
     if (sound.getIfPresent(reading) != null) {
       return Optional.empty();
     }
     try (var _ = CancellationCheck.begin(stopped)) {
       CancellationCheck.spend(0);
       // A fault that a second read does not show again was not the file's.
-      Optional<SqlException> fault = fault(call, file).flatMap(_ -> fault(call, file));
+      Optional<SqlException> fault = fault(call, reading).flatMap(_ -> fault(call, reading));
       if (fault.isEmpty()) {
         sound.put(reading, true);
       }
@@ -155,8 +162,11 @@ final class Quarantine {
     }
   }
 
-  private Optional<SqlException> fault(Loads.Call call, ScanSource.File file) {
+  private Optional<SqlException> fault(Loads.Call call, Reading reading) {
     return screen.fault(
-        ScanSource.Format.valueOf(Ascii.toUpperCase(call.format())), file, call.options());
+        ScanSource.Format.valueOf(Ascii.toUpperCase(call.format())),
+        reading.file,
+        call.options(),
+        reading.knownNames);
   }
 }

@@ -104,6 +104,11 @@ public final class CsvLines implements Lines {
     return handler.guarded.endsLinesWithFeed();
   }
 
+  /** Once all lines are read, whether the last one had no line break. */
+  public boolean endedInLine() {
+    return handler.guarded.endedInLine();
+  }
+
   /** Spreadsheets end their lines with a carriage return, and COPY does not. */
   public boolean endsLinesWithReturn() {
     return head.firstLineEndsWith("\r");

@@ -46,6 +46,11 @@ final class GuardedCsv extends Reader {
     return lineEnd == '\n';
   }
 
+  /** Whether the input has ended, without a line break. */
+  boolean endedInLine() {
+    return ending != null && last != lineEnd;
+  }
+
   void endRecord() {
     recordCharacters = 0;
     record.close();
