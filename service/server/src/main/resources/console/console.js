@@ -1,7 +1,7 @@
 // Signs in, and keeps the overview fresh.
 
 import { call, forgetUser } from "./api.js";
-import { element, find, megabytes, number, proxyColumn, records, show, sleep, table, time, usageColumns } from "./elements.js";
+import { duration, element, find, megabytes, note, number, proxyColumn, records, show, sleep, table, time, usageColumns } from "./elements.js";
 import { gatewaySections } from "./gateways.js";
 import { pipelineGraphs } from "./pipelines.js";
 import { showStatus, startQueryBox } from "./query.js";
@@ -33,11 +33,12 @@ function redraw(selector, ...nodes) {
   if (!part.classList.toggle("held", !selection.isCollapsed && selection.containsNode(part, true))) part.replaceChildren(...nodes);
 }
 
-function absence({ name, state, sinceEpochMillis, sinceIsKnown, backEpochMillis }) {
-  const since = sinceIsKnown ? `at ${time(sinceEpochMillis)}` : `for an unknown time before ${time(sinceEpochMillis)}`;
-  return backEpochMillis
-    ? element("p", { className: "quiet" }, `${name}: ${sinceIsKnown ? "went" : "was"} missing ${since}, back at ${time(backEpochMillis)}`)
-    : element("p", { className: state }, `${name}: ${state} ${since}`);
+function absence({ name, state, sinceEpochMillis, sinceIsKnown, lastSeenEpochMillis, backEpochMillis }) {
+  const start = sinceIsKnown ? sinceEpochMillis : lastSeenEpochMillis;
+  const since = start ? `at ${sinceIsKnown ? "" : "about "}${time(start)}` : `for an unknown time before ${time(sinceEpochMillis)}`;
+  if (!backEpochMillis) return element("p", { className: state }, `${name}: ${state} ${since}`);
+  const length = start ? `, after ${duration(Math.max(0, backEpochMillis - start) / 1000)}` : "";
+  return note(`${name}: ${start ? "went" : "was"} missing ${since}, back at ${time(backEpochMillis)}${length}`);
 }
 
 function draw(view) {

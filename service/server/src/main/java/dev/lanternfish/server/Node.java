@@ -208,6 +208,7 @@ public final class Node implements AutoCloseable {
                   rpc, cluster, catalog, storage, new Scheduler(tasks), calls, results));
       drain = coordinator::drain;
       rotation.requireCurrentSecret(catalog);
+      var lastLedgerWrite = cluster.lastLedgerWrite();
       join();
       coordinator.start(config.secrets().adminPassword());
       rotation.keepSecretsIn(catalog, cluster.membership());
@@ -219,7 +220,8 @@ public final class Node implements AutoCloseable {
             sql.awaitFarewells();
           });
       GatewayHistory history = own(new GatewayHistory(rpc, cluster.membership(), catalog));
-      endpoints.serveConsole(new Console(coordinator, history, cluster.membership(), rpc));
+      endpoints.serveConsole(
+          new Console(coordinator, history, cluster.membership(), rpc, lastLedgerWrite));
     }
     Runnable readStore = () -> storage.store().probe(catalog::checkStore);
     endpoints.readyUnless(

@@ -13,6 +13,7 @@ import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.StoreIdentity;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
@@ -43,6 +44,9 @@ public final class LedgerLog {
 
   /** The most that format 1 left. */
   private static final int LEFT_WITHOUT_FLOOR = 32;
+
+  /** A leader writes about once a second, so this says when it was last alive. */
+  public record LastWrite(Peer leader, Instant time) {}
 
   private final Environment environment;
   private final ObjectStore store;
@@ -91,6 +95,21 @@ public final class LedgerLog {
                 number == 0
                     ? completedFuture(Optional.empty())
                     : environment.background(() -> Optional.of(read(number, reader))));
+  }
+
+  /** Who wrote the newest ledger, and when by the store's clock. */
+  public CompletableFuture<Optional<LastWrite>> lastWrite(Peer reader) {
+    return newest(0, reader)
+        .thenCompose(
+            newest ->
+                environment.background(
+                    () ->
+                        newest.flatMap(
+                            ledger ->
+                                store
+                                    .stat(key(ledger.number()))
+                                    .map(
+                                        file -> new LastWrite(ledger.leader(), file.modified())))));
   }
 
   /**

@@ -24,6 +24,7 @@ import io.micrometer.core.instrument.Metrics;
 import io.micrometer.core.instrument.Tags;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -38,6 +39,7 @@ public final class ControlPlane implements Cluster, AutoCloseable {
 
   private final RpcServer rpc;
   private final NetworkEnvironment environment;
+  private final LedgerLog ledgers;
   private final ControlNode node;
   private final CompletableFuture<SqlException> storeReplaced;
   private final Map<String, Permits> metered = new ConcurrentHashMap<>();
@@ -68,16 +70,16 @@ public final class ControlPlane implements Cluster, AutoCloseable {
           CatalogSnapshot newest = catalog.snapshot();
           return Quotas.of(newest).with(pools.apply(newest));
         };
-    this.node =
-        new ControlNode(
-            environment,
-            self,
-            new LedgerLog(
-                environment, store, LedgerLog.folderOf(catalog.cached()), LedgerLog.DEFAULT_STRIDE),
-            quotas,
-            OwnerCount.DEFAULT,
-            load);
+    this.ledgers =
+        new LedgerLog(
+            environment, store, LedgerLog.folderOf(catalog.cached()), LedgerLog.DEFAULT_STRIDE);
+    this.node = new ControlNode(environment, self, ledgers, quotas, OwnerCount.DEFAULT, load);
     node.onChange(this::disconnectDropped);
+  }
+
+  /** Ask before {@link #start}, after which this node may write ledgers itself. */
+  public CompletableFuture<Optional<LedgerLog.LastWrite>> lastLedgerWrite() {
+    return ledgers.lastWrite(rpc.self());
   }
 
   /** Starts to join. Other nodes may call on this one from then on, so its services come first. */

@@ -2,6 +2,7 @@ package dev.lanternfish.server.console;
 
 import com.google.common.io.Resources;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.leader.LedgerLog.LastWrite;
 import dev.lanternfish.engine.Coordinator;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.server.http.Request;
@@ -9,6 +10,8 @@ import dev.lanternfish.server.http.Response;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** A coordinator's web pages, and the calls behind its logins. */
@@ -40,8 +43,14 @@ public final class Console implements Function<Request, Response> {
           "/gateways.js",
           file("gateways.js", "text/javascript"));
 
-  public Console(Coordinator coordinator, GatewayHistory history, Membership membership, Rpc rpc) {
-    var overview = new Overview(coordinator, history, MissingNodes.watching(membership, rpc));
+  public Console(
+      Coordinator coordinator,
+      GatewayHistory history,
+      Membership membership,
+      Rpc rpc,
+      CompletableFuture<Optional<LastWrite>> beforeStart) {
+    var overview =
+        new Overview(coordinator, history, MissingNodes.watching(membership, rpc, beforeStart));
     api = new ConsoleApi(coordinator, overview, membership, rpc);
     iceberg = new IcebergEndpoint(coordinator);
   }

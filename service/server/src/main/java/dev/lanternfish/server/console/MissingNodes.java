@@ -5,11 +5,13 @@ import static java.util.Objects.requireNonNullElse;
 import com.google.common.collect.Sets;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.cluster.Membership;
+import dev.lanternfish.cluster.leader.LedgerLog.LastWrite;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +27,7 @@ final class MissingNodes {
   /**
    * @param state "stopped" for a worker that drained first, and otherwise "lost"
    * @param sinceIsKnown false if it never answered this process, which knew it only from the store
+   * @param lastSeenEpochMillis if so, when a leader that is also gone last counted it as a member
    * @param backEpochMillis null while it is away
    */
   record Missing(
@@ -32,6 +35,7 @@ final class MissingNodes {
       String state,
       long sinceEpochMillis,
       boolean sinceIsKnown,
+      @Nullable Long lastSeenEpochMillis,
       @Nullable Long backEpochMillis) {
     @Nullable Missing onceBack() {
       return state.equals("lost")
@@ -40,6 +44,7 @@ final class MissingNodes {
               state,
               sinceEpochMillis,
               sinceIsKnown,
+              lastSeenEpochMillis,
               requireNonNullElse(backEpochMillis, System.currentTimeMillis()))
           : null;
     }
@@ -47,16 +52,26 @@ final class MissingNodes {
 
   private final Map<String, Missing> byName = new TreeMap<>();
   private List<Member> before = List.of();
+  private boolean lastLeaderAnswered;
 
   private final Set<Peer> heard = ConcurrentHashMap.newKeySet();
   private final Function<Peer, CompletableFuture<?>> ping;
 
-  MissingNodes(Function<Peer, CompletableFuture<?>> ping) {
+  private final CompletableFuture<Optional<LastWrite>> beforeStart;
+
+  /**
+   * @param beforeStart the last ledger that was written before this process joined
+   */
+  MissingNodes(
+      Function<Peer, CompletableFuture<?>> ping,
+      CompletableFuture<Optional<LastWrite>> beforeStart) {
+    this.beforeStart = beforeStart.exceptionally(_ -> Optional.empty());
     this.ping = ping;
   }
 
-  static MissingNodes watching(Membership membership, Rpc rpc) {
-    var nodes = new MissingNodes(peer -> rpc.call(peer, GatewayCounters.PING, true));
+  static MissingNodes watching(
+      Membership membership, Rpc rpc, CompletableFuture<Optional<LastWrite>> beforeStart) {
+    var nodes = new MissingNodes(peer -> rpc.call(peer, GatewayCounters.PING, true), beforeStart);
     membership.onChange(nodes::compare);
     nodes.compare(membership);
     return nodes;
@@ -72,6 +87,14 @@ final class MissingNodes {
 
   synchronized void compare(List<Member> now) {
     Set<Peer> present = now.stream().map(Member::peer).collect(Collectors.toSet());
+    Optional<LastWrite> lastWrite = beforeStart.getNow(Optional.empty());
+    lastLeaderAnswered |= lastWrite.map(LastWrite::leader).filter(heard::contains).isPresent();
+    // A write tells when the outage began only if its leader has not been heard of since.
+    Long lastSeen =
+        lastWrite
+            .filter(_ -> !lastLeaderAnswered)
+            .map(write -> write.time().toEpochMilli())
+            .orElse(null);
     for (Member member : before) {
       if (!present.contains(member.peer())) {
         String state = member.state() == Member.State.DRAINING ? "stopped" : "lost";
@@ -82,6 +105,7 @@ final class MissingNodes {
                 state,
                 System.currentTimeMillis(),
                 heard.remove(member.peer()),
+                lastSeen,
                 null));
       }
     }

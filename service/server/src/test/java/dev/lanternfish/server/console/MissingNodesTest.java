@@ -4,8 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.cluster.leader.LedgerLog.LastWrite;
 import dev.lanternfish.net.Peer;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -24,7 +27,8 @@ class MissingNodesTest {
             peer ->
                 peer.equals(dead.peer())
                     ? new CompletableFuture<>()
-                    : CompletableFuture.completedFuture(true));
+                    : CompletableFuture.completedFuture(true),
+            CompletableFuture.completedFuture(Optional.empty()));
     nodes.compare(List.of(dead, worker("alive", 2)));
     nodes.compare(List.of());
     nodes.compare(List.of(worker("dead", 3)));
@@ -35,5 +39,22 @@ class MissingNodesTest {
             MissingNodes.Missing::sinceIsKnown,
             each -> each.backEpochMillis() != null)
         .containsExactly(tuple("alive", true, false), tuple("dead", false, true));
+  }
+
+  @Test
+  void afterACrashOfAllNodesTheLastLedgerSaysWhenTheyWent() {
+    Member leader = worker("leader", 1);
+    var write = new LastWrite(leader.peer(), Instant.now().minusSeconds(35));
+    var nodes =
+        new MissingNodes(
+            _ -> new CompletableFuture<>(), CompletableFuture.completedFuture(Optional.of(write)));
+    nodes.compare(List.of(leader, worker("early", 2), worker("late", 3)));
+    nodes.compare(List.of(leader, worker("late", 3)));
+    nodes.compare(List.of(worker("leader", 4)));
+
+    assertThat(nodes.list())
+        .hasSize(3)
+        .extracting(MissingNodes.Missing::lastSeenEpochMillis)
+        .containsOnly(write.time().toEpochMilli());
   }
 }
