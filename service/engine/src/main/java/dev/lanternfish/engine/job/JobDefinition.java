@@ -45,6 +45,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -108,20 +109,38 @@ public record JobDefinition(
         null);
   }
 
-  JobDefinition dueIn(@Nullable Duration length) {
+  /** The parts that may differ in a copy. */
+  private final class Draft {
+    Settings settings = settings();
+    Instant now = now();
+    long catalogVersion = catalogVersion();
+    Map<String, ScanSource> files = files();
+    @Nullable ResolvedNames meanings = meanings();
+    @Nullable Moves moves = moves();
+    @Nullable Duration deadline = deadline();
+    @Nullable Long seed = seed();
+  }
+
+  private JobDefinition edited(Consumer<Draft> edit) {
+    var draft = new Draft();
+    edit.accept(draft);
     return new JobDefinition(
         sql,
         parameters,
-        settings,
+        draft.settings,
         processId,
-        now,
-        catalogVersion,
-        files,
-        meanings,
-        moves,
-        length,
+        draft.now,
+        draft.catalogVersion,
+        draft.files,
+        draft.meanings,
+        draft.moves,
+        draft.deadline,
         predatesFolderColumns,
-        seed);
+        draft.seed);
+  }
+
+  JobDefinition dueIn(@Nullable Duration length) {
+    return edited(draft -> draft.deadline = length);
   }
 
   /** A write, or a COPY TO. */
@@ -139,19 +158,14 @@ public record JobDefinition(
 
   /** A run on the snapshot of a transaction, where its patterns may match other files. */
   JobDefinition startingOn(SqlTransaction trial, InstantSource clock) {
-    return new JobDefinition(
-        sql,
-        parameters,
-        settings,
-        processId,
-        read(clock),
-        trial.catalogVersion(),
-        new TreeMap<>(),
-        meanings,
-        null,
-        deadline,
-        predatesFolderColumns,
-        ThreadLocalRandom.current().nextLong(SEEDS));
+    return edited(
+        draft -> {
+          draft.now = read(clock);
+          draft.catalogVersion = trial.catalogVersion();
+          draft.files = new TreeMap<>();
+          draft.moves = null;
+          draft.seed = ThreadLocalRandom.current().nextLong(SEEDS);
+        });
   }
 
   /**
@@ -202,35 +216,15 @@ public record JobDefinition(
   }
 
   private JobDefinition copy(Instant time, Map<String, ScanSource> matched) {
-    return new JobDefinition(
-        sql,
-        parameters,
-        settings,
-        processId,
-        time,
-        catalogVersion,
-        new TreeMap<>(matched),
-        meanings,
-        moves,
-        deadline,
-        predatesFolderColumns,
-        seed);
+    return edited(
+        draft -> {
+          draft.now = time;
+          draft.files = new TreeMap<>(matched);
+        });
   }
 
   private JobDefinition with(Moves later) {
-    return new JobDefinition(
-        sql,
-        parameters,
-        settings,
-        processId,
-        now,
-        catalogVersion,
-        files,
-        meanings,
-        later,
-        deadline,
-        predatesFolderColumns,
-        seed);
+    return edited(draft -> draft.moves = later);
   }
 
   private static Instant read(InstantSource clock) {
@@ -259,19 +253,7 @@ public record JobDefinition(
   }
 
   JobDefinition with(ResolvedNames found) {
-    return new JobDefinition(
-        sql,
-        parameters,
-        settings,
-        processId,
-        now,
-        catalogVersion,
-        files,
-        found,
-        moves,
-        deadline,
-        predatesFolderColumns,
-        seed);
+    return edited(draft -> draft.meanings = found);
   }
 
   /**
@@ -351,35 +333,11 @@ public record JobDefinition(
   JobDefinition withoutAudit() {
     Map<String, ScanSource> others = new TreeMap<>(files);
     others.remove(SystemCatalog.RECORDS.toString());
-    return new JobDefinition(
-        sql,
-        parameters,
-        settings,
-        processId,
-        now,
-        catalogVersion,
-        others,
-        meanings,
-        moves,
-        deadline,
-        predatesFolderColumns,
-        seed);
+    return edited(draft -> draft.files = others);
   }
 
   JobDefinition withPolicyAndBudgetsOf(Settings resuming) {
     Settings changed = settings.withPolicyAndBudgetsOf(resuming);
-    return new JobDefinition(
-        sql,
-        parameters,
-        changed,
-        processId,
-        now,
-        catalogVersion,
-        files,
-        meanings,
-        moves,
-        deadline,
-        predatesFolderColumns,
-        seed);
+    return edited(draft -> draft.settings = changed);
   }
 }
