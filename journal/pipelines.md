@@ -36,7 +36,18 @@ Measured once, on a local store with two coordinators and a worker on six shared
 | 950 steps after one job | 10.2 s | 20.2 s |
 
 So the target of 2 s is missed once about 100 steps of one user are due together. Each start plans its statement, stores a bookmark and commits, four at a time for a user,
-while the runs that have started use the same cores. That was not profiled.
+while the runs that have started use the same cores. A profile showed the thread that writes the log merging the appends of those runs, behind which each start's commit waits.
+
+The commit "Start the runs that are due together in one commit" tried to cure that, and was removed. Here 950 steps each insert a row into one table, on eight cores of a machine whose load varied from 30 to 150:
+
+| design | last start | last commit |
+|---|---|---|
+| a commit for each start (kept) | 27 and 29 s | 29 and 30 s |
+| check all, then start them in one commit | about 2 s | 104 to 135 s, since each run read all 950 bookmarks of the shared snapshot |
+| and one read of those bookmarks for all | 1.5 s | 26 s once. The next time, 791 steps were still running after 60 s, merging their appends again and again |
+| and at most four commits at once on the same tables | 7 s, at a load of 150 | over 50 s, which that load leaves inconclusive |
+
+So the target for starts can be met, but first the commits of many jobs on one table must be made cheap. Steps that write different tables were not measured.
 
 An independent tester (a model) found that `RUN JOB` on one side of a diamond leaves the last step as it was, without a word. Counting the other side's old commit would break the rule
 that a step has news from each job, so it warns instead.
@@ -64,6 +75,9 @@ the workers would need a query before the binding.
 
 22P04 covers both broken files and doubts that an option settles, and 58030 both a cut-off gzip stream and a full temporary disk. So the readers mark what is the file's own fault with a type,
 `MalformedFile`, and nothing else quarantines. A fault must also show in a second read. A wrong `delimiter` or `encoding` cannot be told from damage, so a quarantine remembers such options, and ends when they change.
+
+A CSV that is cut within its header is well formed, and its half name looked like a renamed column, which failed the load. An empty export can also be a header without a line break.
+So such a file is quarantined unless earlier loads had its last column. A cut exactly at the end of a name still loads, with no rows.
 
 A quarantine notes which version the table had loaded, and holds only while that is so. It therefore needs no conflict with a racing load of the mended file.
 

@@ -33,3 +33,16 @@ It reads no file, so it does not notice a damaged one, and it needs no worker an
 Tests and benchmarks repeat queries in order to run them, so `ScratchCluster` starts nodes without the cache, and benchmarks that connect to a running cluster set `result_cache`.
 
 Any deletion of a Parquet file empties every coordinator's cache, through the request that erases the workers' copies.
+
+## Measured
+
+A `GROUP BY` with a `LIKE` over 5 million rows, from psycopg, on a local store with two coordinators and a worker. They shared eight cores with other work, on a machine whose load was above 30.
+
+| | cache off | cache on |
+|---|---|---|
+| one viewer, median | 317 ms (10 runs) | 10.0 ms (500 hits; p95 16 ms) |
+| twenty viewers at once, three tries with no result kept | 4.1, 4.4 and 3.1 s | 0.31, 0.31 and 0.21 s, with one run each |
+
+An uncached `SELECT 1` took 11 ms there. `report_time` put three hits at 7 to 8 ms: 1 for the catalog, 3 in the session and 3 or 4 for the audit.
+
+`ResultCacheTest` compares cached with uncached results through random commits on another coordinator, grants, column grants, policies, roles, settings, indexes and replaced views and functions.

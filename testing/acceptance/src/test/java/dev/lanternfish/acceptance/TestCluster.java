@@ -7,6 +7,7 @@ import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cli.local.ScratchCluster;
 import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.fakemodel.FakeModelClient;
+import dev.lanternfish.server.NodeConfig;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -58,6 +59,12 @@ public final class TestCluster implements AutoCloseable {
     } catch (IOException | InterruptedException e) {
       throw new IllegalStateException(e);
     }
+  }
+
+  /** One worker and one coordinator on a store in a folder, which outlasts them. */
+  public static TestCluster startOn(Path folder) {
+    var store = new NodeConfig.Store(folder.toString(), null);
+    return start(1, 1, shape -> shape.withStore(store), Map.of());
   }
 
   /** A program from scripts/install-test-tools, such as psql, minio or python. */

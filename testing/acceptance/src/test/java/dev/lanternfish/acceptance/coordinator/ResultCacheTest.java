@@ -292,6 +292,55 @@ class ResultCacheTest {
   }
 
   @Test
+  void aReaderUnderAPolicyHasResultsOfTheirOwn() throws Exception {
+    admin.run(
+        """
+        CREATE TABLE notes AS SELECT unnest(ARRAY['ann', 'bob', 'crew']) AS reader;
+        CREATE ROLE crew;
+        GRANT SELECT ON notes TO ann, bob;
+        ALTER TABLE notes ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY members ON notes USING (pg_has_role(reader, 'member'))
+        """);
+    String query = "SELECT string_agg(reader, ' ' ORDER BY reader) FROM notes";
+    try (Sql ann = connect("ann");
+        Sql bob = connect("bob")) {
+      assertThat(ann.rows(query)).containsExactly(List.of("ann"));
+      assertThat(hits(ann, query)).isTrue();
+      assertThat(bob.rows(query)).containsExactly(List.of("bob"));
+      elsewhere.run("GRANT crew TO ann");
+      assertThat(ann.rows(query)).containsExactly(List.of("ann crew"));
+    }
+  }
+
+  @Test
+  void aScoreIsKeptOnlyWhileItsIndexExists() throws Exception {
+    admin.run("CREATE TABLE texts AS SELECT region FROM t");
+    admin.run("CREATE INDEX words ON texts USING text (region)");
+    String query = "SELECT max(search_score(region, 'r1')) FROM texts";
+    double score = admin.number(query);
+    assertThat(hits(admin, query)).isTrue();
+    elsewhere.run("INSERT INTO texts VALUES ('r2')");
+    assertThat(admin.number(query)).isGreaterThan(score);
+    elsewhere.run("DROP INDEX words");
+    assertThat(outcome(admin, query)).isEqualTo("0A000");
+  }
+
+  @Test
+  void aResultBelongsToItsRoleAndNeedsItsColumns() throws Exception {
+    admin.run("CREATE ROLE interns; GRANT interns TO ann; GRANT SELECT (id) ON t TO interns");
+    String query = "SELECT current_user, max(id) FROM t";
+    try (Sql ann = connect("ann")) {
+      ann.run(query + "; TABLE t");
+      ann.run("SET ROLE interns");
+      assertThat(outcome(ann, "TABLE t")).isEqualTo("42501");
+      assertThat(ann.rows(query)).containsExactly(List.of("interns", "100"));
+      assertThat(hits(ann, query)).isTrue();
+      elsewhere.run("REVOKE SELECT (id) ON t FROM interns");
+      assertThat(outcome(ann, query)).isEqualTo("42501");
+    }
+  }
+
+  @Test
   void anErrorIsNotKept() {
     for (int run = 0; run < 2; run++) {
       assertThatThrownBy(() -> admin.run("SELECT 1 / (id - 100) FROM t"))
@@ -306,6 +355,7 @@ class ResultCacheTest {
           "SELECT * FROM shown ORDER BY 1",
           "SELECT scaled(n), current_user FROM facts ORDER BY 1",
           "SELECT count(*) FROM facts WHERE search(owner, 'ann')",
+          "SELECT search_score(owner, 'ann') FROM facts ORDER BY 1",
           "TABLE totals");
 
   /** Each is given a small number, and a user. */
@@ -323,6 +373,15 @@ class ResultCacheTest {
           "DROP TABLE side.facts",
           "GRANT SELECT ON facts, shown TO %2$s",
           "REVOKE SELECT ON facts, shown FROM %2$s",
+          "ALTER TABLE facts ENABLE ROW LEVEL SECURITY",
+          "ALTER TABLE facts DISABLE ROW LEVEL SECURITY",
+          "CREATE POLICY own ON facts USING (owner = current_user OR n > %d)",
+          "CREATE POLICY teams ON facts USING (pg_has_role('team', 'member') AND scaled(n) > %d)",
+          "DROP POLICY own ON facts",
+          "CREATE INDEX owners ON facts USING text (owner)",
+          "DROP INDEX owners",
+          "GRANT SELECT (n) ON facts TO %2$s",
+          "REVOKE SELECT (n) ON facts FROM %2$s",
           "GRANT team TO %2$s",
           "REVOKE team FROM %2$s");
 
@@ -330,6 +389,8 @@ class ResultCacheTest {
       List.of(
           "SET TIME ZONE 'Asia/Tokyo'",
           "SET search_path = side, public",
+          "SET ROLE team",
+          "RESET ROLE",
           "RESET ALL",
           "BEGIN ISOLATION LEVEL REPEATABLE READ",
           "ROLLBACK",
@@ -349,6 +410,8 @@ class ResultCacheTest {
         CREATE VIEW shown AS SELECT n FROM facts;
         CREATE OR REPLACE FUNCTION scaled(x int) RETURNS int LANGUAGE sql STABLE RETURN x;
         CREATE MATERIALIZED VIEW totals AS SELECT sum(n) FROM facts;
+        GRANT team TO bob;
+        CREATE POLICY low ON facts USING (n < 2);
         GRANT SELECT ON facts, shown, totals TO ann, team
         """);
     var random = new Random(seed);
@@ -361,7 +424,9 @@ class ResultCacheTest {
         String change =
             pick(inSession ? IN_SESSION : CHANGES, random)
                 .formatted(random.nextInt(5), byAnn ? "ann" : "bob");
-        history.add(change + ": " + outcome(inSession ? (byAnn ? ann : bob) : elsewhere, change));
+        Object outcome = outcome(inSession ? (byAnn ? ann : bob) : elsewhere, change);
+        assertThat(outcome).as(change).isNotIn("0A000", "42601");
+        history.add(change + ": " + outcome);
         for (Sql session : List.of(ann, bob, admin)) {
           String query = pick(QUERIES, random);
           Object cached = outcomeUnder("on", session, query);

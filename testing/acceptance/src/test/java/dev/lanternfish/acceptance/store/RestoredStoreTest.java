@@ -9,11 +9,9 @@ import dev.lanternfish.acceptance.execution.HalfDoneJob;
 import dev.lanternfish.acceptance.execution.NumberingGateway;
 import dev.lanternfish.acceptance.execution.RandomAnswerQueries;
 import dev.lanternfish.cli.demo.Sql;
-import dev.lanternfish.cli.local.ClusterShape;
 import dev.lanternfish.cluster.Member;
 import dev.lanternfish.engine.job.JobHistory;
 import dev.lanternfish.knownbugs.KnownBug;
-import dev.lanternfish.server.NodeConfig;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.catalog.Catalog;
@@ -25,7 +23,6 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -134,14 +131,7 @@ class RestoredStoreTest {
   }
 
   private static TestCluster clusterOn(String name) {
-    var store = new NodeConfig.Store(folder.resolve(name).toString(), null);
-    return TestCluster.start(
-        1,
-        1,
-        shape ->
-            new ClusterShape(
-                1, 1, shape.port(), store, shape.workerMemory(), shape.coordinatorMemory()),
-        Map.of());
+    return TestCluster.startOn(folder.resolve(name));
   }
 
   private static void stopHalfway(Sql session, String job, String model, String source)
