@@ -1,6 +1,5 @@
 package dev.lanternfish.exec.call;
 
-import com.google.common.collect.Lists;
 import dev.lanternfish.core.attachment.RowInput;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.Answer;
@@ -169,8 +168,10 @@ final class CompiledQuestion {
       answered += entry.answer == null ? 0 : 1;
     }
     wide[column] =
-        column(site.function().resultType(), Lists.transform(entries, Entry::value), ids);
-    wide[column + 1] = column(SqlType.TEXT, Lists.transform(entries, Entry::reason), ids);
+        column(
+            site.function().resultType(), entries.stream().map(each -> each.value).toList(), ids);
+    wide[column + 1] =
+        column(SqlType.TEXT, entries.stream().map(each -> each.reason).toList(), ids);
   }
 
   @SuppressWarnings("ReferenceEquality") // Comparing long answers would cost more than it saves.
