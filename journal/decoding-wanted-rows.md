@@ -4,7 +4,7 @@
 We had [turned down](page-indexes.md#the-reader) decoders of our own, since other engines' files need every encoding.
 
 **Decision.** `FlatDecoder` reads only what we write most: plain or dictionary pages without NULLs, of texts, numbers and times. Any value of such a page can be found by its position, so it takes the filter's rows and decodes no others.
-Other files, lists, columns with NULLs and texts that stay dictionary codes keep Trino's decoders.
+Other files, lists, columns with NULLs and texts that stay dictionary codes keep Trino's decoders. The last of those [came later](short-queues.md#narrow-scans).
 
 ## What it gained
 
