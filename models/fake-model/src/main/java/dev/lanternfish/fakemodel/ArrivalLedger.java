@@ -5,6 +5,7 @@ import dev.lanternfish.fakemodel.Traffic.Outcome;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.Consumer;
 
 /** Records arrivals and their outcomes, and decides which are within the quota. */
@@ -18,14 +19,29 @@ final class ArrivalLedger {
   private final Windows arrived = new Windows();
   private final Windows admitted = new Windows();
 
+  /**
+   * Distinct inputs are noted outside the monitor, since a pack's rows would hold it for long.
+   * Whoever notes them shares this lock, and a report takes it alone, so that its counts agree.
+   */
+  private final StampedLock reporting = new StampedLock();
+
   /** Returns whether the request is within the quota. */
-  synchronized boolean arrive(Exchange exchange, Question question, Behavior behavior) {
+  boolean arrive(Exchange exchange, Question question, Behavior behavior) {
+    long stamp = reporting.readLock();
+    try {
+      asked.addAll(question);
+      return admit(exchange, question, behavior);
+    } finally {
+      reporting.unlockRead(stamp);
+    }
+  }
+
+  private synchronized boolean admit(Exchange exchange, Question question, Behavior behavior) {
     long nanos = Math.max(0, exchange.arrivalNanos - originNanos);
     double time = originSeconds + nanos / 1e9;
     stats.arrive(question.rows.size(), time);
     question.tags.forEach((tag, rows) -> traffic(tag).arrive(rows.size(), time));
     stats.arrivalsHttp2 += exchange.http2 ? 1 : 0;
-    asked.addAll(question);
     int tokens = Math.clamp(question.countedTokens(behavior.tokenCounting), 0, 10_000_000);
     int output = Math.clamp(question.outputTokens, 0, 10_000_000);
     boolean within =
@@ -42,14 +58,25 @@ final class ArrivalLedger {
     return within;
   }
 
-  synchronized void answered(Question question, Behavior behavior) {
-    end(question, Outcome.ANSWERED);
-    bill(question, behavior);
+  void answered(Question question, Behavior behavior) {
+    recordAnswer(question, behavior, () -> end(question, Outcome.ANSWERED));
   }
 
-  synchronized void answeredInBatch(Question question, Behavior behavior) {
-    stats.batches.billedLines++;
-    bill(question, behavior);
+  void answeredInBatch(Question question, Behavior behavior) {
+    recordAnswer(question, behavior, () -> stats.batches.billedLines++);
+  }
+
+  private void recordAnswer(Question question, Behavior behavior, Runnable count) {
+    long stamp = reporting.readLock();
+    try {
+      answered.addAll(question);
+      synchronized (this) {
+        count.run();
+        bill(question, behavior);
+      }
+    } finally {
+      reporting.unlockRead(stamp);
+    }
   }
 
   synchronized void countBatches(Consumer<BatchStats> change) {
@@ -57,7 +84,6 @@ final class ArrivalLedger {
   }
 
   private void bill(Question question, Behavior behavior) {
-    answered.addAll(question);
     question.tags.forEach(this::countRepeats);
     stats.inputTokens += question.inputTokens;
     stats.outputTokens += question.outputTokens;
@@ -87,7 +113,16 @@ final class ArrivalLedger {
     stats.abandonedInputTokens += question.inputTokens;
   }
 
-  synchronized Reply report() {
+  Reply report() {
+    long stamp = reporting.writeLock();
+    try {
+      return snapshot();
+    } finally {
+      reporting.unlockWrite(stamp);
+    }
+  }
+
+  private synchronized Reply snapshot() {
     stats.distinctInputs = asked.count();
     stats.distinctAnswered = answered.count();
     stats.maxWindow = arrived.second.most();

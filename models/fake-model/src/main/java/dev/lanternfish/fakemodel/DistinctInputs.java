@@ -6,6 +6,7 @@ import java.util.stream.Stream;
 
 /**
  * Counts distinct inputs exactly, in many small sets so that growing one never stalls the service.
+ * Threads may add side by side, but not while one counts.
  */
 final class DistinctInputs {
   private final List<LongOpenHashSet> sets =
@@ -13,7 +14,10 @@ final class DistinctInputs {
 
   void addAll(Question question) {
     for (Answers row : question.rows) {
-      sets.get(Math.floorMod(row.fingerprint(), sets.size())).add(row.fingerprint());
+      LongOpenHashSet set = sets.get(Math.floorMod(row.fingerprint(), sets.size()));
+      synchronized (set) {
+        set.add(row.fingerprint());
+      }
     }
   }
 
