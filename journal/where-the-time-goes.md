@@ -250,3 +250,59 @@ So no gain is proved here. The job with a deadline now ends 40 to 90 s sooner an
 ## The fifth cluster's questions
 8. Listings now take turns and share their decoded manifests. Do coordinators still drown when 300 scans begin, with the target's 100,000 files? Where do their cores go, and the time of a login after a coordinator's death?
 9. How long does the whole-table job take on 80 workers, for a quarter of its 2 billion tickets, and what bounds it?
+
+## The second night at the target's size, at ca3bc56e
+The machines had the same sizes, and every node began with an empty disk. The table's 10 billion rows lay in 76,819 files of 68 GB. More loads gave no more files, so the target's 100,000 were not reached.
+
+**It took 649.0 s, and the limit is 455 s,** so 1.43 times the limit. The limit is the 25.2 million new inputs and the other statements' 2.5 million calls, over the whole quota.
+Every row and answer was right, and no gateway's limit was passed. The benchmark logged its 300 scans in one by one after the submit, so they began at about second 70. Every earlier night on a cluster had that flaw too.
+
+| | Target | Measured |
+|---|---|---|
+| Useful quota, from submit to commit | 93% | 73.6%, and 222 million rows an hour. Until the first coordinator died, most 10 s used 84% to 93% |
+| `LIMIT 100`; searches; nearest rows | p99 3 s | 70 s; 66 s; 70 s. Between the faults, 18.2, 17.9 and 15.3 s |
+| Estimates | p99 5 s | 82 s, and 29.7 s between the faults |
+| The scans | Half of their pace alone | 44%, or 108 million rows a second. None ended |
+| The job with a deadline | In 300 s, at 55% of the price | 254 s, at 53.7% |
+| Requests to the store | 1,500 a second | 901 |
+| The feed | 10 commits a second | 2.6 |
+
+| Second | Event | Quota lost in the next 30 s | p99 |
+|---|---|---|---|
+| 90 | An owner runs 50 ms in every 500 | 4.2 s | 22.5 s |
+| 130 | A power cut of three owners, for 20 s | 5.4 s | 10.4 s |
+| 181 | An owner's disk makes 20 operations a second | 3.6 s | 7.2 s |
+| 226 | A power cut of one of the store's machines, for 30 s | 2.4 s | 5.8 s |
+| 286 | 27 workers and a coordinator are cut off for 30 s | 7.2 s, and 5.0 after it healed | 72 s |
+| 368 | The leader, which runs the job, is killed | 20.5 s | 98 s |
+| 462 | The next leader, which has taken the job over, is killed | 26.9 s | 99 s |
+| 525 | A gateway is killed, while the job still replays | 13.9 s | 45 s |
+
+| The whole 649 s | Computing | Kernel and network | Waiting for the disk | Taken by the host | Idle | The busiest machine |
+|---|---|---|---|---|---|---|
+| 80 workers | 27.3% | 14.8% | 0.0% | 12.0% | 45.8% | 80% busy |
+| 3 coordinators | 27.1% | 16.8% | 0.0% | 21.2% | 34.8% | 83% |
+| 20 machines of the store | 11.4% | 22.7% | 0.7% | 16.7% | 48.5% | 76% |
+| 4 gateways | 14.0% | 15.7% | 0.0% | 16.9% | 53.4% | 57% |
+
+### What gave way
+1. **Takeovers replayed most of the job.** The first kept 12.1 of about 27 million finished rows. The second, 94 s later, kept 12.7 of about 33 million, and the quota then stayed under 60% for most of 100 s.
+2. **The analysts' tail was the read of the catalog.** Between faults it took 0.4 s at the median and 13 to 18 s in the slowest 1%. Calls no longer stopped when the scans began, but that read then took 16 s.
+   In a dump 26 s after the leader's death, 203 statements of one coordinator each waited for an empty entry of the log, to settle the dead one's commits.
+3. **Logins were not the cause that we had guessed.** A thousand took 12 s. The earlier 47 s had included the time of a try that failed on the dying coordinator.
+4. **Large appends were not grouped.** Loads of 92 files each committed once a second, whether 15 or 45 ran, and some waited five minutes. Preparing the table took 15 minutes.
+5. **Stored answers again cost 52 GB of reads,** and 16 GB of writes.
+
+## The whole table, at ca3bc56e
+On the same machines, with 500 million whole tickets in 3,781 files of 26 GB. **It was stopped at second 387, with 108 million rows done and none checked,** since it was measuring the fake model.
+
+- No call was made for 135 s, with the machines 12% busy. Eight workers read the sample, page by page.
+- It then made 8,500 to 11,000 of its 15,000 requests a second, and about 490,000 rows. Workers were two thirds idle.
+- We first suspected the askers' windows, then slow owners, and then the owners' permits. Idle owners had queues of 8,000 to 16,000 requests, and the gateway's machine had a megabyte unread on each of their connections.
+  Its threads were blocked on the fake model's one lock in 35 of 64 samples. That lock was held while each row of a pack went into two large sets, which now happens outside it.
+
+Both runs together cost 216 core-hours.
+
+## The sixth cluster's questions
+10. With the release's code, what do a takeover, the read of the catalog and the night as a whole cost, when the scans begin with the job?
+11. How long does a quarter of the whole table take, once the fake model is not the bound?
