@@ -8,6 +8,7 @@ import dev.lanternfish.calls.wire.Advance;
 import dev.lanternfish.cluster.Cluster;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.cluster.StatementLeases;
+import dev.lanternfish.core.LoopLock;
 import dev.lanternfish.core.model.CallSite;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.StatementContext;
@@ -29,6 +30,7 @@ public final class Ledgers {
   private static final int REMEMBERED_KINDS = 10_000;
 
   private final Rpc rpc;
+  private final LoopLock lock = new LoopLock();
   private final Membership membership;
   private final StatementLeases leases;
   private final LongSupplier clock;
@@ -47,57 +49,73 @@ public final class Ledgers {
     rpc.handle(Reports.CORRECT, (_, correction) -> completedFuture(correct(correction)));
   }
 
-  public synchronized void reportTo(DailySpending daily) {
-    this.daily = daily;
+  public void reportTo(DailySpending daily) {
+    try (var _ = lock.hold()) {
+      this.daily = daily;
+    }
   }
 
-  public synchronized Open open(StatementContext statement, long maxHedgesPerSite) {
-    StatementLedger ledger = new StatementLedger(statement, maxHedgesPerSite, daily, latencies);
-    open.put(statement.id(), ledger);
-    return new Open(statement.id(), ledger);
+  public Open open(StatementContext statement, long maxHedgesPerSite) {
+    try (var _ = lock.hold()) {
+      StatementLedger ledger = new StatementLedger(statement, maxHedgesPerSite, daily, latencies);
+      open.put(statement.id(), ledger);
+      return new Open(statement.id(), ledger);
+    }
   }
 
-  public synchronized Bottleneck pace(String statement) {
-    return open.get(statement) instanceof StatementLedger ledger
-        ? ledger.pace(clock.getAsLong())
-        : Bottleneck.NO_CALLS;
+  public Bottleneck pace(String statement) {
+    try (var _ = lock.hold()) {
+      return open.get(statement) instanceof StatementLedger ledger
+          ? ledger.pace(clock.getAsLong())
+          : Bottleneck.NO_CALLS;
+    }
   }
 
-  public synchronized QuotaUse quotaUse(String statement) {
-    return open.get(statement) instanceof StatementLedger ledger
-        ? ledger.quotaUse(clock.getAsLong())
-        : QuotaUse.NONE;
+  public QuotaUse quotaUse(String statement) {
+    try (var _ = lock.hold()) {
+      return open.get(statement) instanceof StatementLedger ledger
+          ? ledger.quotaUse(clock.getAsLong())
+          : QuotaUse.NONE;
+    }
   }
 
   /** Null if the statement is another coordinator's, or its owners must ask before they spend. */
-  synchronized @Nullable Advance advanceFor(String statement, CallSite site) {
-    return open.get(statement) instanceof StatementLedger ledger && ledger.needsNoGrant(site)
-        ? ledger.advance(leases.vouchFor(statement).orElse(null), site)
-        : null;
-  }
-
-  private synchronized int takeHedges(Reports.HedgesWanted wanted) {
-    return open.get(wanted.statement()) instanceof StatementLedger ledger
-        ? ledger.takeHedges(wanted.site(), wanted.count())
-        : 0;
-  }
-
-  private synchronized boolean correct(Reports.Correction correction) {
-    daily.correct(correction.statement(), correction.model(), correction.more());
-    return true;
-  }
-
-  private synchronized Reports.Grants grant(String worker, Reports batch) {
-    long now = clock.getAsLong();
-    int workers = membership.activeWorkers().size();
-    Map<Long, Reports.Grant> grants = new HashMap<>();
-    for (Reports.Report report : batch.reports()) {
-      if (open.get(report.statement()) instanceof StatementLedger ledger
-          && ledger.record(batch.sequence(), report, now)) {
-        grants.put(report.account(), ledger.grant(worker, report, workers, now));
-      }
+  @Nullable Advance advanceFor(String statement, CallSite site) {
+    try (var _ = lock.hold()) {
+      return open.get(statement) instanceof StatementLedger ledger && ledger.needsNoGrant(site)
+          ? ledger.advance(leases.vouchFor(statement).orElse(null), site)
+          : null;
     }
-    return new Reports.Grants(grants);
+  }
+
+  private int takeHedges(Reports.HedgesWanted wanted) {
+    try (var _ = lock.hold()) {
+      return open.get(wanted.statement()) instanceof StatementLedger ledger
+          ? ledger.takeHedges(wanted.site(), wanted.count())
+          : 0;
+    }
+  }
+
+  private boolean correct(Reports.Correction correction) {
+    try (var _ = lock.hold()) {
+      daily.correct(correction.statement(), correction.model(), correction.more());
+      return true;
+    }
+  }
+
+  private Reports.Grants grant(String worker, Reports batch) {
+    try (var _ = lock.hold()) {
+      long now = clock.getAsLong();
+      int workers = membership.activeWorkers().size();
+      Map<Long, Reports.Grant> grants = new HashMap<>();
+      for (Reports.Report report : batch.reports()) {
+        if (open.get(report.statement()) instanceof StatementLedger ledger
+            && ledger.record(batch.sequence(), report, now)) {
+          grants.put(report.account(), ledger.grant(worker, report, workers, now));
+        }
+      }
+      return new Reports.Grants(grants);
+    }
   }
 
   /** One statement's ledger. Any thread may use it. */
@@ -112,25 +130,25 @@ public final class Ledgers {
     }
 
     public Map<Integer, CallStats> bySite() {
-      synchronized (Ledgers.this) {
+      try (var _ = lock.hold()) {
         return ledger.bySite();
       }
     }
 
     public Optional<String> waitingFor() {
-      synchronized (Ledgers.this) {
+      try (var _ = lock.hold()) {
         return ledger.waitingFor(clock.getAsLong());
       }
     }
 
     public Optional<String> objection() {
-      synchronized (Ledgers.this) {
+      try (var _ = lock.hold()) {
         return ledger.objection();
       }
     }
 
     public void runsOn(Peer node) {
-      synchronized (Ledgers.this) {
+      try (var _ = lock.hold()) {
         ledger.tookPart(node.name());
       }
     }
@@ -146,7 +164,7 @@ public final class Ledgers {
 
     private CompletableFuture<Void> collect() {
       List<String> nodes;
-      synchronized (Ledgers.this) {
+      try (var _ = lock.hold()) {
         ledger.tookPart(rpc.self().name());
         nodes = ledger.nodes();
       }
@@ -172,13 +190,13 @@ public final class Ledgers {
     }
 
     private void record(Reports batch) {
-      synchronized (Ledgers.this) {
+      try (var _ = lock.hold()) {
         batch.reports().forEach(each -> ledger.settle(batch.sequence(), each, clock.getAsLong()));
       }
     }
 
     private void close() {
-      synchronized (Ledgers.this) {
+      try (var _ = lock.hold()) {
         open.remove(id, ledger);
         ledger.close();
       }

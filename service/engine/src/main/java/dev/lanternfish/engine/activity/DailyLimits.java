@@ -9,6 +9,7 @@ import dev.lanternfish.calls.spending.Amount;
 import dev.lanternfish.calls.spending.DailySpending;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.core.LoopLock;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.StatementContext;
@@ -91,6 +92,7 @@ public final class DailyLimits implements DailySpending {
   private final Catalog catalog;
   private final Coordinators coordinators;
   private final UsageLedger ledger;
+  private final LoopLock lock = new LoopLock();
   private final Object reserving = new Object();
   private final Map<String, Claim> claims = new HashMap<>();
 
@@ -110,7 +112,7 @@ public final class DailyLimits implements DailySpending {
   /** Reserves money before the statement's first call asks for it. */
   public void admit(TrackedStatement tracked) {
     abandoned.putIfAbsent(tracked.id(), Amount.ZERO);
-    synchronized (this) {
+    try (var _ = lock.hold()) {
       claims.putIfAbsent(tracked.id(), new Claim(workloadOf(tracked)));
     }
     unadmitted.add(tracked.id());
@@ -121,7 +123,7 @@ public final class DailyLimits implements DailySpending {
   /** Saves an ended statement's spending, before its client can start another elsewhere. */
   public void settle(TrackedStatement tracked) {
     abandoned.remove(tracked.id());
-    synchronized (this) {
+    try (var _ = lock.hold()) {
       claims.remove(tracked.id());
     }
     // Its client has waited for the store once already, so the rest is left to renew.
@@ -140,7 +142,7 @@ public final class DailyLimits implements DailySpending {
    */
   public void renew() {
     Set<RoleSpending.Key> limits = new HashSet<>();
-    synchronized (this) {
+    try (var _ = lock.hold()) {
       ceilings.keySet().removeIf(key -> !key.includes(UsageLedger.today()));
       limits.addAll(ceilings.keySet());
       claims.values().forEach(claim -> limits.addAll(limitsOf(claim.workload)));
@@ -149,53 +151,62 @@ public final class DailyLimits implements DailySpending {
   }
 
   @Override
-  public synchronized void add(StatementContext statement, String model, CallStats more) {
-    ledger.add(statement, payersOf(statement.workload()).all(), model, more);
+  public void add(StatementContext statement, String model, CallStats more) {
+    try (var _ = lock.hold()) {
+      ledger.add(statement, payersOf(statement.workload()).all(), model, more);
+    }
   }
 
   @Override
-  public synchronized @Nullable Hold hold(StatementContext statement, Request request) {
-    Claim claim =
-        requireNonNullElse(claims.remove(statement.id()), new Claim(statement.workload()));
-    CatalogView cached = new CatalogView(catalog.cached());
-    double room = Double.MAX_VALUE;
-    double left = Double.MAX_VALUE;
-    String tightest = null;
-    for (RoleSpending.Key key : limitsOf(statement.workload())) {
-      RoleSpending entry = ledger.current(cached, key);
-      room = Math.min(room, reserved(entry) - demandOn(key).held());
-      // Batches may keep their part for hours, so no statement waits for it.
-      double inBatches = reservedByBatches(cached, key);
-      double unspent =
-          limit(cached, key) - entry.total() - entry.reservedBy(this::isLost) - inBatches;
-      if (unspent <= left) {
-        left = unspent;
-        tightest = key.limitName() + (inBatches > 0 ? ", counting what open batches may cost" : "");
+  public @Nullable Hold hold(StatementContext statement, Request request) {
+    try (var _ = lock.hold()) {
+      Claim claim =
+          requireNonNullElse(claims.remove(statement.id()), new Claim(statement.workload()));
+      CatalogView cached = new CatalogView(catalog.cached());
+      double room = Double.MAX_VALUE;
+      double left = Double.MAX_VALUE;
+      String tightest = null;
+      for (RoleSpending.Key key : limitsOf(statement.workload())) {
+        RoleSpending entry = ledger.current(cached, key);
+        room = Math.min(room, reserved(entry) - demandOn(key).held());
+        // Batches may keep their part for hours, so no statement waits for it.
+        double inBatches = reservedByBatches(cached, key);
+        double unspent =
+            limit(cached, key) - entry.total() - entry.reservedBy(this::isLost) - inBatches;
+        if (unspent <= left) {
+          left = unspent;
+          tightest =
+              key.limitName() + (inBatches > 0 ? ", counting what open batches may cost" : "");
+        }
       }
+      if (tightest == null) {
+        return null;
+      }
+      claims.put(statement.id(), claim);
+      claim.held = request.held();
+      if (room >= request.needed()) {
+        claim.held = Math.max(claim.held, Math.min(request.wanted(), room));
+      } else if (request.needed() > request.held()) {
+        claim.lacks = request.needed() - request.held();
+        claim.lackedAt = System.nanoTime();
+      }
+      claim.activeAt = request.wanted() > 0 ? System.nanoTime() : claim.activeAt;
+      return new Hold(claim.held, left, tightest);
     }
-    if (tightest == null) {
-      return null;
-    }
-    claims.put(statement.id(), claim);
-    claim.held = request.held();
-    if (room >= request.needed()) {
-      claim.held = Math.max(claim.held, Math.min(request.wanted(), room));
-    } else if (request.needed() > request.held()) {
-      claim.lacks = request.needed() - request.held();
-      claim.lackedAt = System.nanoTime();
-    }
-    claim.activeAt = request.wanted() > 0 ? System.nanoTime() : claim.activeAt;
-    return new Hold(claim.held, left, tightest);
   }
 
   @Override
-  public synchronized boolean binds(StatementContext statement) {
-    return !limitsOf(statement.workload()).isEmpty();
+  public boolean binds(StatementContext statement) {
+    try (var _ = lock.hold()) {
+      return !limitsOf(statement.workload()).isEmpty();
+    }
   }
 
   @Override
-  public synchronized void forfeit(StatementContext statement, double more) {
-    ledger.charge(payersOf(statement.workload()).all(), more);
+  public void forfeit(StatementContext statement, double more) {
+    try (var _ = lock.hold()) {
+      ledger.charge(payersOf(statement.workload()).all(), more);
+    }
   }
 
   /** Until {@link #forget}. */
@@ -231,8 +242,10 @@ public final class DailyLimits implements DailySpending {
   }
 
   @Override
-  public synchronized void release(StatementContext statement) {
-    claims.remove(statement.id());
+  public void release(StatementContext statement) {
+    try (var _ = lock.hold()) {
+      claims.remove(statement.id());
+    }
   }
 
   private void adjust(RoleSpending.Key key) {
@@ -250,7 +263,7 @@ public final class DailyLimits implements DailySpending {
             requireNonNull(written.get()).write(draft);
           };
       catalog.commit(edit::changeOf);
-      synchronized (this) {
+      try (var _ = lock.hold()) {
         ceilings.compute(
             key, (_, _) -> requireNonNull(written.get()).ceilings().get(ledger.self()));
       }
@@ -258,27 +271,31 @@ public final class DailyLimits implements DailySpending {
   }
 
   /** Whether the reservation is far enough from {@link #plan} to be worth a commit. */
-  private synchronized boolean isOff(RoleSpending.Key key) {
-    CatalogView cached = new CatalogView(catalog.cached());
-    RoleSpending entry = ledger.current(cached, key);
-    Demand demand = demandOn(key);
-    double target = target(cached, entry, demand);
-    double reserved = reserved(entry);
-    if (target == 0) {
-      return ceilings.containsKey(key);
+  private boolean isOff(RoleSpending.Key key) {
+    try (var _ = lock.hold()) {
+      CatalogView cached = new CatalogView(catalog.cached());
+      RoleSpending entry = ledger.current(cached, key);
+      Demand demand = demandOn(key);
+      double target = target(cached, entry, demand);
+      double reserved = reserved(entry);
+      if (target == 0) {
+        return ceilings.containsKey(key);
+      }
+      return reserved < target / 2
+          || reserved > target * 1.5
+          || (reserved < demand.needed() && target >= demand.needed());
     }
-    return reserved < target / 2
-        || reserved > target * 1.5
-        || (reserved < demand.needed() && target >= demand.needed());
   }
 
-  private synchronized RoleSpending plan(CatalogView draft, RoleSpending.Key key) {
-    RoleSpending entry = ledger.current(draft, key);
-    double target = target(draft, entry, demandOn(key));
-    double ceiling = entry.spentBy(ledger.self()) + target;
-    // A new key is noted too, so that renew gives back a reservation whose commit seemed to fail.
-    ceilings.put(key, Math.min(ceilings.getOrDefault(key, 0.0), ceiling));
-    return entry.withReserved(ledger.self(), target);
+  private RoleSpending plan(CatalogView draft, RoleSpending.Key key) {
+    try (var _ = lock.hold()) {
+      RoleSpending entry = ledger.current(draft, key);
+      double target = target(draft, entry, demandOn(key));
+      double ceiling = entry.spentBy(ledger.self()) + target;
+      // A new key is noted too, so that renew gives back a reservation whose commit seemed to fail.
+      ceilings.put(key, Math.min(ceilings.getOrDefault(key, 0.0), ceiling));
+      return entry.withReserved(ledger.self(), target);
+    }
   }
 
   private double target(CatalogView draft, RoleSpending entry, Demand demand) {
@@ -334,15 +351,17 @@ public final class DailyLimits implements DailySpending {
     return tracked.workload(new CatalogView(catalog.cached()));
   }
 
-  private synchronized Payers payersOf(Workload workload) {
-    CatalogSnapshot snapshot = catalog.cached();
-    LocalDate today = UsageLedger.today();
-    if (snapshot != payersReadFrom || !today.equals(payersReadOn)) {
-      payersReadFrom = snapshot;
-      payersReadOn = today;
-      payers.clear();
+  private Payers payersOf(Workload workload) {
+    try (var _ = lock.hold()) {
+      CatalogSnapshot snapshot = catalog.cached();
+      LocalDate today = UsageLedger.today();
+      if (snapshot != payersReadFrom || !today.equals(payersReadOn)) {
+        payersReadFrom = snapshot;
+        payersReadOn = today;
+        payers.clear();
+      }
+      return payers.computeIfAbsent(
+          workload, _ -> Payers.of(new CatalogView(snapshot), workload, today));
     }
-    return payers.computeIfAbsent(
-        workload, _ -> Payers.of(new CatalogView(snapshot), workload, today));
   }
 }

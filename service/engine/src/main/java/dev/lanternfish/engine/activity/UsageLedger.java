@@ -3,6 +3,7 @@ package dev.lanternfish.engine.activity;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.ResourceGroup;
+import dev.lanternfish.core.LoopLock;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.engine.coordination.Coordinators;
@@ -28,6 +29,7 @@ public final class UsageLedger {
   private record UserDay(LocalDate day, String user, long salt, String group) {}
 
   private final Catalog catalog;
+  private final LoopLock lock = new LoopLock();
   private final Coordinators coordinators;
   private final Map<UserDay, Map<String, CallStats>> byUser = new HashMap<>();
   private final Map<RoleSpending.Key, Double> byRole = new HashMap<>();
@@ -53,7 +55,7 @@ public final class UsageLedger {
   public void save() {
     Set<UserDay> users;
     Set<RoleSpending.Key> roles;
-    synchronized (this) {
+    try (var _ = lock.hold()) {
       users = Set.copyOf(unsavedUsers);
       roles = Set.copyOf(unsavedRoles);
       unsavedUsers.clear();
@@ -76,7 +78,7 @@ public final class UsageLedger {
     try {
       catalog.commit(edit::changeOf);
     } catch (RuntimeException e) {
-      synchronized (this) {
+      try (var _ = lock.hold()) {
         unsavedUsers.addAll(users);
         unsavedRoles.addAll(roles);
       }
@@ -112,35 +114,46 @@ public final class UsageLedger {
   }
 
   /** {@code payers} are the user, all their roles, and the statement's resource group. */
-  synchronized void add(
+  void add(
       StatementContext statement, List<RoleSpending.Key> payers, String model, CallStats more) {
-    var day =
-        new UserDay(
-            today(), statement.user(), statement.models().userSalt(), statement.workload().group());
-    byUser.computeIfAbsent(day, _ -> new HashMap<>()).merge(model, more, CallStats::plus);
-    unsavedUsers.add(day);
-    charge(payers, more.cost());
+    try (var _ = lock.hold()) {
+      var day =
+          new UserDay(
+              today(),
+              statement.user(),
+              statement.models().userSalt(),
+              statement.workload().group());
+      byUser.computeIfAbsent(day, _ -> new HashMap<>()).merge(model, more, CallStats::plus);
+      unsavedUsers.add(day);
+      charge(payers, more.cost());
+    }
   }
 
   /** Counts money against the payers' limits alone. */
-  synchronized void charge(List<RoleSpending.Key> payers, double cost) {
-    for (RoleSpending.Key key : payers) {
-      byRole.merge(key, cost, Double::sum);
-      byRole.merge(key, 0.0, Math::max);
-      unsavedRoles.add(key);
+  void charge(List<RoleSpending.Key> payers, double cost) {
+    try (var _ = lock.hold()) {
+      for (RoleSpending.Key key : payers) {
+        byRole.merge(key, cost, Double::sum);
+        byRole.merge(key, 0.0, Math::max);
+        unsavedRoles.add(key);
+      }
     }
   }
 
   /** The role's entry, with this process's part brought up to date. */
-  synchronized RoleSpending current(CatalogView draft, RoleSpending.Key key) {
-    RoleSpending stored = RoleSpending.read(draft, key);
-    return byRole.get(key) instanceof Double own ? stored.withSpent(self(), own) : stored;
+  RoleSpending current(CatalogView draft, RoleSpending.Key key) {
+    try (var _ = lock.hold()) {
+      RoleSpending stored = RoleSpending.read(draft, key);
+      return byRole.get(key) instanceof Double own ? stored.withSpent(self(), own) : stored;
+    }
   }
 
-  private synchronized UsageEntry current(CatalogView draft, UserDay key) {
-    UsageEntry stored = UsageEntry.read(draft, key.day(), key.user(), key.salt(), key.group());
-    Map<String, CallStats> own = byUser.get(key);
-    return own == null ? stored : stored.withTotals(self(), own);
+  private UsageEntry current(CatalogView draft, UserDay key) {
+    try (var _ = lock.hold()) {
+      UsageEntry stored = UsageEntry.read(draft, key.day(), key.user(), key.salt(), key.group());
+      Map<String, CallStats> own = byUser.get(key);
+      return own == null ? stored : stored.withTotals(self(), own);
+    }
   }
 
   long self() {

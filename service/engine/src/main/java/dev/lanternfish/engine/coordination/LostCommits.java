@@ -1,6 +1,9 @@
 package dev.lanternfish.engine.coordination;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import com.google.common.collect.Sets;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.store.StoreException;
@@ -11,8 +14,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Settles the commits of coordinators that are lost, or have lost the store. One may still be on
@@ -23,15 +26,21 @@ public final class LostCommits {
       new Method<>("commits.undecided", Long.class, Boolean.class, Coordinators.TIMEOUT);
 
   private static final Method<Peer, Boolean> ALIVE =
-      new Method<>("commits.alive", Peer.class, Boolean.class, Duration.ofMillis(500));
+      new Method<>("commits.alive", Peer.class, Boolean.class, Coordinators.PATIENCE);
   private static final Method<Peer, Boolean> SIGN_OFF =
       new Method<>("commits.sign-off", Peer.class, Boolean.class, Coordinators.TIMEOUT);
+
+  /** How long the others' answers alone are awaited, before the log is settled beside that. */
+  private static final Duration PATIENCE = Duration.ofMillis(500);
 
   private final Catalog catalog;
   private final Coordinators coordinators;
 
   /** The others that have been members, or been heard from, since the log was last settled. */
   private final Map<Peer, Writer> seen = new ConcurrentHashMap<>();
+
+  /** The settlings that are under way, by the version that was read. */
+  private final Map<Long, CompletableFuture<CatalogSnapshot>> settlings = new ConcurrentHashMap<>();
 
   public LostCommits(Catalog catalog, Coordinators coordinators) {
     this.catalog = catalog;
@@ -73,7 +82,8 @@ public final class LostCommits {
 
   /** Comes before this coordinator serves, since the others may learn only later that it joined. */
   public void introduce() {
-    coordinators.askAll(ALIVE, coordinators.self());
+    coordinators.askAll(
+        new Method<>(ALIVE.name(), Peer.class, Boolean.class, PATIENCE), coordinators.self());
   }
 
   /** Says that this coordinator's last session has ended, so that its loss holds up no read. */
@@ -87,12 +97,45 @@ public final class LostCommits {
    */
   public CatalogSnapshot settledSnapshot() {
     coordinators.peers().forEach(this::see);
-    List<CompletableFuture<Boolean>> answers =
-        seen.values().stream().map(Writer::hasLostNoClient).toList();
+    List<Writer> writers = seen.values().stream().filter(writer -> !writer.signedOff).toList();
+    boolean anySilent = writers.stream().anyMatch(writer -> writer.silent);
+    List<CompletableFuture<Boolean>> answers = writers.stream().map(Writer::ask).toList();
+    CompletableFuture<Boolean> allAlive =
+        CompletableFuture.allOf(answers.toArray(CompletableFuture<?>[]::new))
+            .thenApply(_ -> answers.stream().allMatch(CompletableFuture::join));
+    // Only the first statements wait for one that has fallen silent.
+    CompletableFuture<Boolean> inTime =
+        anySilent
+            ? CompletableFuture.completedFuture(false)
+            : allAlive.copy().completeOnTimeout(false, PATIENCE.toMillis(), MILLISECONDS);
     CatalogSnapshot read = catalog.snapshot();
-    if (answers.stream().allMatch(CompletableFuture::join)) {
+    if (inTime.join() || allAlive.getNow(false)) {
       return read;
     }
+    for (int i = 0; i < writers.size(); i++) {
+      writers.get(i).silent = !answers.get(i).getNow(false);
+    }
+    // A coordinator that is only busy answers long before a crowded log takes an entry.
+    CompletableFuture<CatalogSnapshot> settled = settlingAfter(read).copy();
+    var _ = allAlive.thenApply(alive -> alive && settled.complete(read));
+    try {
+      return settled.join();
+    } catch (CompletionException e) {
+      throw SqlException.from(e);
+    }
+  }
+
+  /** Any entry after a version settles for all who have read that, so they share one commit. */
+  private CompletableFuture<CatalogSnapshot> settlingAfter(CatalogSnapshot read) {
+    CompletableFuture<CatalogSnapshot> settling =
+        settlings.computeIfAbsent(
+            read.version(),
+            _ ->
+                CompletableFuture.supplyAsync(() -> settleAfter(read), Thread::startVirtualThread));
+    return settling.whenComplete((_, _) -> settlings.remove(read.version(), settling));
+  }
+
+  private CatalogSnapshot settleAfter(CatalogSnapshot read) {
     try {
       return catalog.settleAfter(read);
     } catch (StoreException e) {
@@ -124,7 +167,6 @@ public final class LostCommits {
   /** Another coordinator. While it answers, the clients of its open commits are still waiting. */
   private final class Writer {
     private final Peer peer;
-    private final AtomicBoolean probing = new AtomicBoolean();
     private volatile boolean silent;
     private volatile boolean signedOff;
 
@@ -132,20 +174,7 @@ public final class LostCommits {
       this.peer = peer;
     }
 
-    /** Only the first statements wait for one that has fallen silent. */
-    CompletableFuture<Boolean> hasLostNoClient() {
-      if (signedOff) {
-        return CompletableFuture.completedFuture(true);
-      } else if (!silent) {
-        return ask();
-      }
-      if (probing.compareAndSet(false, true)) {
-        var _ = ask().thenRun(() -> probing.set(false));
-      }
-      return CompletableFuture.completedFuture(false);
-    }
-
-    private CompletableFuture<Boolean> ask() {
+    CompletableFuture<Boolean> ask() {
       return coordinators
           .ask(peer, ALIVE, coordinators.self())
           .thenApply(

@@ -30,6 +30,7 @@ import org.junit.jupiter.api.Timeout;
 class LostCoordinatorTest {
   private final CompletableFuture<Map.Entry<String, byte[]>> onItsWay = new CompletableFuture<>();
   private final CompletableFuture<Void> released = new CompletableFuture<>();
+  private volatile boolean holdsEveryEntry;
   private volatile StoreException refusal;
   private volatile boolean holdsLateEntry;
   private volatile String sender;
@@ -47,6 +48,10 @@ class LostCoordinatorTest {
               && new String(content, UTF_8).contains("late\"")
               && !onItsWay.isDone()) {
             sender = Thread.currentThread().getName();
+            onItsWay.complete(Map.entry(key, content));
+            released.join();
+          }
+          if (holdsEveryEntry && key.startsWith("catalog/log/")) {
             onItsWay.complete(Map.entry(key, content));
             released.join();
           }
@@ -212,6 +217,21 @@ class LostCoordinatorTest {
       assertThatCode(() -> first.run("DROP SCHEMA IF EXISTS absent")).doesNotThrowAnyException();
     } finally {
       refusal = null;
+    }
+  }
+
+  @Test
+  void aLateAnswerOfOneThatIsOnlyBusyEndsTheWaitForAnEntry() {
+    first.lead(second);
+    first.run("DROP SCHEMA IF EXISTS absent");
+    second.answerOnlyAfter(onItsWay);
+    holdsEveryEntry = true;
+
+    try {
+      first.run("DROP SCHEMA IF EXISTS absent");
+      assertThat(onItsWay).isDone();
+    } finally {
+      released.complete(null);
     }
   }
 

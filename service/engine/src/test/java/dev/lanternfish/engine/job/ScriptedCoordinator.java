@@ -157,6 +157,19 @@ public final class ScriptedCoordinator implements AutoCloseable {
     coordinator.start("password");
   }
 
+  /** Keeps its network thread busy, from before this returns. */
+  void answerOnlyAfter(CompletableFuture<?> end) {
+    var begun = new CompletableFuture<Void>();
+    transport
+        .group()
+        .execute(
+            () -> {
+              begun.complete(null);
+              end.join();
+            });
+    begun.join();
+  }
+
   void stopAnswering() {
     rpc.close();
   }
