@@ -45,8 +45,9 @@ public final class PgServer implements AutoCloseable {
   private final Queue<Socket> strangers = new ConcurrentLinkedQueue<>();
 
   private final Semaphore sessions = new Semaphore(MAX_CONNECTIONS);
+  private volatile Backend served = new StartingBackend();
 
-  /** Takes the port. Clients wait until {@link #serve} is called. */
+  /** Takes the port. Logins are refused until {@link #serve} is called. */
   public PgServer(InetSocketAddress address, Supplier<ServerTls> tls) {
     this(listen(address), tls);
   }
@@ -56,6 +57,7 @@ public final class PgServer implements AutoCloseable {
     this.tls = tls;
     silent = new SilentPeers(port());
     Metrics.gaugeCollectionSize("lanternfish.sql.connections", List.of(), sockets);
+    Thread.ofVirtual().name("pgwire-accept").start(this::acceptAll);
   }
 
   private static ServerSocket listen(InetSocketAddress address) {
@@ -75,7 +77,7 @@ public final class PgServer implements AutoCloseable {
   }
 
   public void serve(Backend backend) {
-    Thread.ofVirtual().name("pgwire-accept").start(() -> acceptAll(backend));
+    served = backend;
     Thread.ofVirtual().name("pgwire-silent-peers").start(this::dropSilentPeers);
   }
 
@@ -92,7 +94,7 @@ public final class PgServer implements AutoCloseable {
     sockets.forEach(PgServer::closeQuietly);
   }
 
-  private void acceptAll(Backend backend) {
+  private void acceptAll() {
     while (!listener.isClosed()) {
       try {
         Socket socket = listener.accept();
@@ -101,7 +103,7 @@ public final class PgServer implements AutoCloseable {
         } else {
           sockets.add(socket);
           strangers.add(socket);
-          Thread.ofVirtual().name("pgwire-session").start(() -> handle(socket, backend));
+          Thread.ofVirtual().name("pgwire-session").start(() -> handle(socket, served));
         }
       } catch (IOException e) {
         if (!listener.isClosed()) {

@@ -64,6 +64,23 @@ class PgServerTest {
     return connect("ana", FakeBackend.PASSWORD, options);
   }
 
+  @Test
+  void oneThatIsStartingSendsClientsOnToTheNext() throws SQLException {
+    try (var starting = new PgServer(new InetSocketAddress(LOOPBACK, 0), TLS)) {
+      String alone = "jdbc:postgresql://127.0.0.1:%d".formatted(starting.port());
+      String patient = "/db?sslResponseTimeout=600000&connectTimeout=0";
+
+      assertThatThrownBy(
+              () -> DriverManager.getConnection(alone + patient, "ana", FakeBackend.PASSWORD))
+          .hasFieldOrPropertyWithValue("SQLState", "57P03");
+      DriverManager.getConnection(
+              alone + ",127.0.0.1:" + server.port() + patient, "ana", FakeBackend.PASSWORD)
+          .close();
+      starting.serve(backend);
+      DriverManager.getConnection(alone + patient, "ana", FakeBackend.PASSWORD).close();
+    }
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
