@@ -254,7 +254,7 @@ So no gain is proved here. The job with a deadline now ends 40 to 90 s sooner an
 ## The second night at the target's size, at ca3bc56e
 The machines had the same sizes, and every node began with an empty disk. The table's 10 billion rows lay in 76,819 files of 68 GB. More loads gave no more files, so the target's 100,000 were not reached.
 
-**It took 649.0 s, and the limit is 455 s,** so 1.43 times the limit. The limit is the 25.2 million new inputs and the other statements' 2.5 million calls, over the whole quota.
+**It took 649.0 s, and the limit is 457 s,** so 1.42 times the limit. The limit is the 25.2 million new inputs and the other statements' 2.55 million calls, over the whole quota.
 Every row and answer was right, and no gateway's limit was passed. The benchmark logged its 300 scans in one by one after the submit, so they began at about second 70. Every earlier night on a cluster had that flaw too.
 
 | | Target | Measured |
