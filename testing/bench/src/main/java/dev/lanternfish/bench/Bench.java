@@ -30,6 +30,7 @@ import dev.lanternfish.bench.sql.EverydayBench;
 import dev.lanternfish.bench.sql.PoliciesBench;
 import dev.lanternfish.bench.sql.SqlBench;
 import dev.lanternfish.bench.sql.VectorBench;
+import dev.lanternfish.bench.sql.WordsBench;
 import dev.lanternfish.bench.storage.AnswersBench;
 import dev.lanternfish.bench.storage.CommitsBench;
 import dev.lanternfish.bench.storage.FeedBench;
@@ -76,6 +77,7 @@ import picocli.CommandLine.Command;
       EverydayBench.class,
       PoliciesBench.class,
       VectorBench.class,
+      WordsBench.class,
       ClientsBench.class,
       PostgresBench.class,
       FaultsBench.class,

@@ -117,7 +117,7 @@ public final class DataCacheBench implements Callable<Integer> {
 
   private static void measure(Rig rig, String dataDisk, String step, Timings.Work work)
       throws Exception {
-    try (var watch = new NodeWatch(rig)) {
+    try (var watch = NodeWatch.of(rig)) {
       Duration cpu = rig.cpu();
       long start = System.nanoTime();
       work.run();

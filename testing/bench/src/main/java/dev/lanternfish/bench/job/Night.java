@@ -74,7 +74,7 @@ final class Night {
     var scans = new Repeaters(rig, "analyst0", settings.scans);
     var analysts = new Analysts(rig, settings.analysts, ANALYSTS_PAUSE, OTHER_QUESTIONS);
     settings.announce("Submitting the jobs");
-    var nodes = new NodeWatch(rig);
+    var nodes = NodeWatch.of(rig);
     Repeaters.Question largeScan = Repeaters.largeScan(rig.job.tickets());
     var scanned = new ScanWatch(rig, largeScan);
     var timeline = new QuotaTimeline(this::counts);

@@ -26,7 +26,7 @@ import java.util.regex.Pattern;
  * Follows the counters of the nodes that run when it starts. It reads them every two seconds, so a
  * node that dies takes only its last moments' counts with it.
  */
-final class NodeWatch implements AutoCloseable {
+public final class NodeWatch implements AutoCloseable {
   private static final Duration PERIOD = Duration.ofSeconds(2);
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final Pattern SAMPLE = Pattern.compile("(\\w+_total)\\{?(.*?)}? (\\S+)");
@@ -39,14 +39,18 @@ final class NodeWatch implements AutoCloseable {
   private final Map<Series, Double> totals = new ConcurrentHashMap<>();
   private final NodeCounts atStart;
 
-  NodeWatch(Rig rig) throws SQLException {
+  static NodeWatch of(Rig rig) throws SQLException {
     try (Sql sql = rig.connect()) {
-      nodes =
-          sql.rows("SELECT host, http_port FROM system.nodes").stream()
-              .map(row -> URI.create("http://%s:%s/metrics".formatted(row.get(0), row.get(1))))
-              .map(Node::new)
-              .toList();
+      return new NodeWatch(sql);
     }
+  }
+
+  public NodeWatch(Sql sql) throws SQLException {
+    nodes =
+        sql.rows("SELECT host, http_port FROM system.nodes").stream()
+            .map(row -> URI.create("http://%s:%s/metrics".formatted(row.get(0), row.get(1))))
+            .map(Node::new)
+            .toList();
     atStart = readAll();
     timer = Executors.newScheduledThreadPool(nodes.size(), Thread.ofVirtual().factory());
     for (Node node : nodes) {
@@ -54,7 +58,7 @@ final class NodeWatch implements AutoCloseable {
     }
   }
 
-  NodeCounts sinceStart() {
+  public NodeCounts sinceStart() {
     return readAll().since(atStart);
   }
 

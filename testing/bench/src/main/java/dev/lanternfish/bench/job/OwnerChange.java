@@ -55,7 +55,7 @@ final class OwnerChange {
       }
       rig.cluster().up(rig.cluster().shape().orElseThrow().withWorkers(workers));
 
-      try (var watch = new NodeWatch(rig)) {
+      try (var watch = NodeWatch.of(rig)) {
         double[] waits = askFor(rig, System.nanoTime() + time.toNanos());
         NodeCounts counts = watch.sinceStart();
         System.out.printf(

@@ -98,7 +98,7 @@ public final class StoreWorkload {
   }
 
   private void count(Step step, Timings.Work work) throws Exception {
-    try (var watch = new NodeWatch(rig)) {
+    try (var watch = NodeWatch.of(rig)) {
       work.run();
       counts.put(step, watch.sinceStart());
     }
