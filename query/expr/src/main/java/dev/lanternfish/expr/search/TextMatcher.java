@@ -15,7 +15,7 @@ public final class TextMatcher {
   private final TextQuery query;
   private final Words words;
   private final UnaryOperator<String> stemmer;
-  private final IntList[] positions;
+  private final IntArrayList[] positions;
   private final List<Integer> scoredTerms;
 
   /** Most words start with a letter that no term starts with, and need no stem. */
@@ -35,7 +35,7 @@ public final class TextMatcher {
     this.words = words;
     stemmer = query.language().newStemmer();
     scoredTerms = query.scoredTerms();
-    positions = new IntList[query.terms().size()];
+    positions = new IntArrayList[query.terms().size()];
     for (int term = 0; term < positions.length; term++) {
       positions[term] = new IntArrayList();
       termsByInitial

@@ -2,8 +2,8 @@ package dev.lanternfish.expr.search;
 
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
-import it.unimi.dsi.fastutil.ints.IntList;
-import java.util.Collections;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -32,12 +32,11 @@ public record TextQuery(Language language, List<Term> terms, List<List<Phrase>> 
     /**
      * @param positions gives the ascending positions in one text of the phrase's nth term
      */
-    public boolean occursAt(IntFunction<IntList> positions) {
-      IntList starts = positions.apply(0);
+    public boolean occursAt(IntFunction<IntArrayList> positions) {
+      IntArrayList starts = positions.apply(0);
       for (int i = 0; i < starts.size(); i++) {
         int found = 1;
-        while (found < terms.size()
-            && Collections.binarySearch(positions.apply(found), starts.getInt(i) + found) >= 0) {
+        while (found < terms.size() && has(positions.apply(found), starts.getInt(i) + found)) {
           found++;
         }
         if (found == terms.size()) {
@@ -46,6 +45,10 @@ public record TextQuery(Language language, List<Term> terms, List<List<Phrase>> 
         CancellationCheck.spend(found);
       }
       return false;
+    }
+
+    private static boolean has(IntArrayList positions, int position) {
+      return Arrays.binarySearch(positions.elements(), 0, positions.size(), position) >= 0;
     }
   }
 

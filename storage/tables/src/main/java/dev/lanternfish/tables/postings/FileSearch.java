@@ -6,8 +6,10 @@ import dev.lanternfish.expr.search.Bm25;
 import dev.lanternfish.expr.search.TextCounts;
 import dev.lanternfish.expr.search.TextQuery;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.roaringbitmap.RoaringBitmap;
 import org.roaringbitmap.RoaringBitmapWriter;
 
@@ -24,7 +26,12 @@ public final class FileSearch {
 
   /** Whether any row may match, which takes only the dictionary. */
   public boolean mayMatch(TextQuery query) {
+    lookUp(query, segments);
     return segments.stream().anyMatch(segment -> mayMatch(query, segment.postings(query)));
+  }
+
+  private static void lookUp(TextQuery query, List<Segment> segments) {
+    Part.prefetch(segments.stream().flatMap(segment -> segment.blocksFor(query)));
   }
 
   private static boolean mayMatch(TextQuery query, Function<Integer, Postings> postings) {
@@ -65,6 +72,18 @@ public final class FileSearch {
 
   private static RowCursor matching(
       TextQuery query, Segment segment, Function<Integer, Postings> postings, int end) {
+    Part.prefetch(
+        query.clauses().stream()
+            .flatMap(List::stream)
+            .flatMap(
+                phrase ->
+                    phrase.terms().stream()
+                        .map(postings)
+                        .flatMap(
+                            term ->
+                                phrase.terms().size() == 1
+                                    ? Stream.of(term.rows())
+                                    : Stream.of(term.rows(), term.positions()))));
     List<RowCursor> clauses = new ArrayList<>();
     for (List<TextQuery.Phrase> clause : query.clauses()) {
       clauses.add(
@@ -87,7 +106,9 @@ public final class FileSearch {
         terms.size() == 1
             ? terms.getFirst()
             : RowCursor.allOf(
-                terms, end, _ -> phrase.occursAt(nth -> terms.get(nth).positionsInRow()));
+                terms.stream().sorted(Comparator.comparingInt(Postings.Cursor::count)).toList(),
+                end,
+                _ -> phrase.occursAt(nth -> terms.get(nth).positionsInRow()));
     return phrase.excluded()
         ? RowCursor.allOf(List.of(), end, row -> having.advance(row) != row)
         : having;
@@ -97,6 +118,7 @@ public final class FileSearch {
   public TextCounts count(TextQuery query, RoaringBitmap deleted) {
     List<Integer> terms = query.scoredTerms();
     var counts = new TextCounts(terms.size());
+    lookUp(query, segments);
     for (Segment segment : segments) {
       int[] gone =
           deleted.selectRange(segment.firstRow, (long) segment.firstRow + segment.rows).stream()
@@ -135,9 +157,13 @@ public final class FileSearch {
   /** Offers to a ranking the rows among these that have a word of the query. */
   public Ranking rank(TextQuery query, Bm25 formula, RoaringBitmap rows, Ranking ranking) {
     if (!rows.isEmpty()) {
-      for (Segment segment : within(rows.first(), rows.last() + 1)) {
+      List<Segment> wanted = within(rows.first(), rows.last() + 1);
+      lookUp(query, wanted);
+      for (Segment segment : wanted) {
         List<Postings> terms = query.scoredTerms().stream().map(segment.postings(query)).toList();
         if (terms.stream().anyMatch(term -> term.count() > 0)) {
+          Part.prefetch(
+              Stream.concat(Stream.of(segment.lengthsPart()), terms.stream().map(Postings::rows)));
           new MaxScore(segment, terms, formula).offer(rows, ranking);
         }
       }

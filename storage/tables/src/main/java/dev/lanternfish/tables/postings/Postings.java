@@ -1,9 +1,7 @@
 package dev.lanternfish.tables.postings;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
-import it.unimi.dsi.fastutil.ints.IntList;
 import java.nio.ByteBuffer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,17 +9,12 @@ import org.jspecify.annotations.Nullable;
  *
  * @param count how many rows have it
  * @param bytes the size of its rows and positions
- * @param skips after each {@link #SKIP_ROWS} rows, three integers: the last row, and the offsets in
- *     the other two parts
- * @param rows for each row, its distance from the last, and how often it has the term
+ * @param rows first the skips: after each {@link #SKIP_ROWS} rows, the last row and where the rows
+ *     and positions go on. Then for each row, its distance from the last, and how often it has the
+ *     term
  * @param positions for each occurrence, its distance from the last in that row
  */
-record Postings(
-    int count,
-    int bytes,
-    Supplier<byte[]> skips,
-    Supplier<byte[]> rows,
-    Supplier<byte[]> positions) {
+record Postings(int count, int bytes, Part rows, Part positions) {
   static final int SKIP_ROWS = 128;
   static final Postings NONE = new PostingsWriter().finish();
 
@@ -32,8 +25,9 @@ record Postings(
   }
 
   final class Cursor implements RowCursor {
-    private final ByteBuffer skipTable = ByteBuffer.wrap(skips.get());
-    private final Decoder rowReader = new Decoder(rows.get());
+    private final int skipsEnd = Math.max(0, count - 1) / SKIP_ROWS * SKIP_BYTES;
+    private final ByteBuffer skipTable = ByteBuffer.wrap(rows.get(), 0, skipsEnd);
+    private final Decoder rowReader = new Decoder(skipTable.array());
     private final IntArrayList inRow = new IntArrayList();
     private @Nullable Decoder positionReader;
     private int passed;
@@ -49,6 +43,14 @@ record Postings(
     private int positionOffset;
 
     private int unreadPositions;
+
+    private Cursor() {
+      rowReader.seek(skipsEnd);
+    }
+
+    int count() {
+      return count;
+    }
 
     @Override
     public int advance(int target) {
@@ -81,7 +83,7 @@ record Postings(
         int entry = (nextSkip - 1) * SKIP_BYTES;
         passed = nextSkip * SKIP_ROWS;
         row = skipTable.getInt(entry);
-        rowReader.seek(skipTable.getInt(entry + Integer.BYTES));
+        rowReader.seek(skipsEnd + skipTable.getInt(entry + Integer.BYTES));
         positionOffset = skipTable.getInt(entry + 2 * Integer.BYTES);
         unreadPositions = 0;
       }
@@ -92,7 +94,7 @@ record Postings(
     }
 
     /** Those in the current row. The list is used again for the next. */
-    IntList positionsInRow() {
+    IntArrayList positionsInRow() {
       if (unreadPositions > 0) {
         positionReader = positionReader == null ? new Decoder(positions.get()) : positionReader;
         if (positionOffset > 0) {

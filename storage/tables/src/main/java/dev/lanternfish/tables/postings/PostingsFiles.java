@@ -1,6 +1,7 @@
 package dev.lanternfish.tables.postings;
 
 import com.github.benmanes.caffeine.cache.Cache;
+import com.google.common.base.Suppliers;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
@@ -192,8 +193,22 @@ public final class PostingsFiles {
     }
 
     @Override
-    public byte[] read(Extent extent) {
-      return cached(new Key(key, extent), byte[].class, () -> fetch(extent), raw -> raw.length);
+    public Part part(Extent extent) {
+      var name = new Key(key, extent);
+      Supplier<byte[]> bytes =
+          Suppliers.memoize(
+              () -> cached(name, byte[].class, () -> fetch(extent), raw -> raw.length));
+      return new Part() {
+        @Override
+        public byte[] get() {
+          return bytes.get();
+        }
+
+        @Override
+        public boolean isAtHand() {
+          return extent.position() >= tailStart || cache.asMap().containsKey(name);
+        }
+      };
     }
 
     @Override

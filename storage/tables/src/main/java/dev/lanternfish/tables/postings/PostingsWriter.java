@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.postings;
 
+import com.google.common.primitives.Bytes;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
@@ -52,13 +53,9 @@ final class PostingsWriter {
     if (skips != null) {
       table.asIntBuffer().put(skips.toIntArray());
     }
-    byte[] rowBytes = rows.toBytes();
+    byte[] rowBytes = Bytes.concat(table.array(), rows.toBytes());
     byte[] positionBytes = positions.toBytes();
     return new Postings(
-        count,
-        rowBytes.length + positionBytes.length,
-        table::array,
-        () -> rowBytes,
-        () -> positionBytes);
+        count, rowBytes.length + positionBytes.length, () -> rowBytes, () -> positionBytes);
   }
 }

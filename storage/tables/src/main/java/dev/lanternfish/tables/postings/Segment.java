@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * The index of a run of a data file's rows, which it numbers from 0. Its dictionary is sorted, and
@@ -41,7 +42,7 @@ final class Segment {
 
   /** Gives a segment its bytes, and remembers what it has worked out from them. */
   interface Source {
-    byte[] read(Extent extent);
+    Part part(Extent extent);
 
     Postings merged(int firstRow, TextQuery.Term prefix, Supplier<Postings> merge);
   }
@@ -60,7 +61,20 @@ final class Segment {
   }
 
   Lengths lengths() {
-    return new Lengths(source.read(lengths), rows);
+    return new Lengths(lengthsPart().get(), rows);
+  }
+
+  Part lengthsPart() {
+    return source.part(lengths);
+  }
+
+  /** The blocks of the dictionary in which a query's stems are, if anywhere. */
+  Stream<Part> blocksFor(TextQuery query) {
+    return query.terms().stream()
+        .map(term -> blockOf(term.stem().getBytes(UTF_8)))
+        .filter(block -> block >= 0)
+        .distinct()
+        .map(block -> source.part(blocks.get(block)));
   }
 
   /** Looks up a query's terms by their index, each at most once. For one thread. */
@@ -83,7 +97,9 @@ final class Segment {
     byte[] wanted = stem.getBytes(UTF_8);
     int block = blockOf(wanted);
     if (block >= 0) {
-      for (var in = new Decoder(source.read(blocks.get(block))); in.hasMore(); in.skipBytes()) {
+      for (var in = new Decoder(source.part(blocks.get(block)).get());
+          in.hasMore();
+          in.skipBytes()) {
         int order = Arrays.compareUnsigned(in.bytes(), wanted);
         if (order >= 0) {
           return order == 0 ? entry(in) : Postings.NONE;
@@ -101,15 +117,15 @@ final class Segment {
 
   private Postings entry(Decoder block) {
     var in = new Decoder(block.bytes());
-    return new Postings(in.integer(), in.integer(), part(in), part(in), part(in));
+    return new Postings(in.integer(), in.integer(), part(in), part(in));
   }
 
-  private Supplier<byte[]> part(Decoder in) {
-    if (in.integer() == INLINE) {
-      return Suppliers.ofInstance(in.bytes());
+  private Part part(Decoder in) {
+    if (in.integer() == APART) {
+      return source.part(Extent.decode(in));
     }
-    Extent extent = Extent.decode(in);
-    return Suppliers.memoize(() -> source.read(extent));
+    byte[] inline = in.bytes();
+    return () -> inline;
   }
 
   /** Makes the words that a prefix stands for into one term. */
@@ -124,6 +140,7 @@ final class Segment {
     if (all.size() == 1) {
       return all.getFirst();
     }
+    Part.prefetch(all.stream().flatMap(each -> Stream.of(each.rows(), each.positions())));
     var places = new LongArrayList();
     for (Postings each : all) {
       CancellationCheck.spend((long) each.bytes() * Long.BYTES);
@@ -151,9 +168,10 @@ final class Segment {
     if (listed.stream().skip(2).mapToLong(Extent::rawLength).sum() > mostBytes) {
       throw new Unusable();
     }
+    Part.prefetch(listed.stream().map(source::part));
     List<Postings> found = new ArrayList<>();
     for (Extent block : listed) {
-      for (var in = new Decoder(source.read(block)); in.hasMore(); ) {
+      for (var in = new Decoder(source.part(block).get()); in.hasMore(); ) {
         byte[] term = in.bytes();
         if (Arrays.compareUnsigned(term, prefix) >= 0 && Arrays.compareUnsigned(term, beyond) < 0) {
           found.add(entry(in));

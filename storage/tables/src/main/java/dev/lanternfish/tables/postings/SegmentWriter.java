@@ -91,8 +91,7 @@ final class SegmentWriter {
     var entry = new Encoder();
     entry.number(postings.count());
     entry.number(postings.bytes());
-    for (byte[] part :
-        List.of(postings.skips().get(), postings.rows().get(), postings.positions().get())) {
+    for (byte[] part : List.of(postings.rows().get(), postings.positions().get())) {
       entry.number(part.length < INLINE_BYTES ? Segment.INLINE : Segment.APART);
       if (part.length < INLINE_BYTES) {
         entry.bytes(part);
