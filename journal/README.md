@@ -50,7 +50,7 @@ version is now [measured against the last release](earlier-benchmarks.md).
 | Outside data | [reading files unchanged](reading-files-unchanged.md), [joined CSV files](joined-csv-files.md), [loading once](loading-once.md), [which files a load takes](which-files-load.md), [Iceberg folders and catalogs](iceberg-folders-and-catalogs.md), [whose files](whose-files.md), [commits outside the store](commits-outside-the-store.md), [PostgreSQL](postgresql-catalogs.md), [attachments](attachments.md) |
 | Stored data | [feeding a table](feeding-a-table.md), [row identity](row-identity.md), [one key for random answers](one-key-for-random-answers.md), [automatic merges](automatic-merges.md), [collecting a fed table](collecting-a-fed-table.md), [an idle cluster](an-idle-cluster.md), [commits before reads](commits-before-reads.md), [commits through the leader](commits-through-the-leader.md), [sharing the store](sharing-the-store.md), [commit checks](commit-checks.md), [the store's identity](store-identity.md), [checksums](checksums.md), [garbage collection](garbage-collection.md), [backups](backups.md), [scattered partitions](scattered-partitions.md), [the data cache](data-cache.md), [one home for each byte](one-home-for-each-byte.md), [marked rows](marked-rows.md), [scans and joins](scans-and-joins.md) |
 | Access | [what a job sees](what-a-job-sees.md), [the audit trail](audit-trail.md), [what users learn of each other](what-users-learn-of-each-other.md), [the authoriser and the audit](access.md), [view barriers](view-barriers.md), [calls and errors behind a barrier](behind-a-barrier.md), [whose answers](whose-answers.md), [token logins](token-logins.md), [releasing a column](released-columns.md), [the ways to a table's data](ways-to-a-tables-data.md), [column grants and SET ROLE](column-grants-and-set-role.md) |
-| SQL | [cached results](result-cache.md), [where draws belong](where-draws-belong.md), [page indexes](page-indexes.md), [scan kernels](scan-kernels.md), [decoding wanted rows](decoding-wanted-rows.md), [no AOT cache](warming-up.md), [functions and RETURNING](functions-and-returning.md), [computing once](compute-once.md), [evaluator](evaluator.md), [numerics](numeric-layout.md), [join order](join-ordering.md), [spilling](spilling.md), [sessions](sessions-and-transactions.md), [similarity joins](similarity-join.md), [the vector index](vector-index.md), [patterns and JSON](patterns-and-json.md), [exact float sums](exact-float-sums.md), [guards and joins with no key](quadratic-shapes.md), [everyday speed](everyday-speed.md) |
+| SQL | [cached results](result-cache.md), [where draws belong](where-draws-belong.md), [page indexes](page-indexes.md), [scan kernels](scan-kernels.md), [decoding wanted rows](decoding-wanted-rows.md), [no AOT cache](warming-up.md), [functions and RETURNING](functions-and-returning.md), [computing once](compute-once.md), [evaluator](evaluator.md), [numerics](numeric-layout.md), [join order](join-ordering.md), [spilling](spilling.md), [sessions](sessions-and-transactions.md), [similarity joins](similarity-join.md), [the vector index](vector-index.md), [the text index](text-index.md), [patterns and JSON](patterns-and-json.md), [exact float sums](exact-float-sums.md), [guards and joins with no key](quadratic-shapes.md), [everyday speed](everyday-speed.md) |
 | Structure | [layers and names](layers-and-names.md), [the planner's phases](planner-phases.md), [why RocksDB stays](why-rocksdb-stays.md) |
 | Operating | [pipelines](pipelines.md), [measuring progress](measuring-progress.md), [changing a secret](rotation.md), [signals](signals.md) |
 | Checking | [judging from outside](judging-from-outside.md), [simulation](control-plane-simulation.md), [fault check](fault-check.md), [a working night](working-night.md), [on many machines](night-on-many-machines.md), [where the time goes](where-the-time-goes.md), [a job's end](a-jobs-end.md), [counting the store's requests](counting-requests.md), [planted bugs](planted-bugs.md), [leads on jobs](leads-on-jobs.md), [a CI run that hung](hung-ci.md), [halving CI](ci-time.md), [the closing checks](closing-checks.md), [the finders' scripts](bug-scripts.md), [those scripts on 0.4.0](bug-scripts-on-0.4.0.md), [its promise check](promise-check-on-0.4.0.md), [its upgrade drill](upgrade-drill.md), [the promise check on 0.5.0](promise-check-on-0.5.0.md), [its scripts](bug-scripts-on-0.5.0.md), [earlier benchmarks](earlier-benchmarks.md), [earlier releases](earlier-releases.md) |

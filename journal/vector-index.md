@@ -3,6 +3,20 @@
 **Problem.** An exact search reads every vector, 1.5 GB for a million of 384 numbers, and near-duplicates try every pair. [The figures](earlier-benchmarks.md#the-vector-index) have the result.
 All times here are single runs on eight cores of an overloaded machine.
 
+## How it works
+
+An index's root is its `Codebook`: up to 1,024 centroids and a `Calibration`, from a sample of 48 vectors for each. Its companions are `Codes`: one bit for each number and 16 bytes more for each row, sorted by list.
+`TableSink` writes those.
+
+`IndexStrategy` computes the sought vector, and marks the sort key with `via_index`. `IndexedSearch` then reads each file in rounds. In each, `Candidates` gives the rows whose estimate,
+plus some standard errors, beats the task's k-th best exact distance so far. Only those rows' pages are read, and they pass through the plan's own filter and top-k.
+
+Half of the allowed misses go to the codes, whose error is known in theory. Half go to skipped lists, by the calibration. No list is skipped under a filter, in a file with marked rows,
+or for a query that is further from the centroids than any in the calibration.
+
+A join takes only the codebook from the store. Its drivers encode the held rows together (`HeldCodes`), and each left row is one search of those (`IndexedPairs`).
+If they do not fit in memory or in 1 GB, they are held a part at a time, and all drivers share each pass (`SharedPasses`).
+
 ## Where it plugs in
 
 | Option | Judgement |

@@ -1,2 +1,2 @@
-/** The files of text indexes, and searches in them. See docs/internals/text-index.md. */
+/** The files of text indexes, and searches in them. See journal/text-index.md. */
 package dev.lanternfish.tables.postings;

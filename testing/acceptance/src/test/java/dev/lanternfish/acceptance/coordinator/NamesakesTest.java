@@ -81,6 +81,7 @@ class NamesakesTest {
             "ai_transcribe",
             "estimate_share",
             "read_file",
+            "search",
             "nth_largest",
             "generate_series",
             "row_number"));
