@@ -3,7 +3,9 @@ package dev.lanternfish.plan;
 import com.google.common.base.Ascii;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
+import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * A table's index of words, as a scan needs to know it.
@@ -37,6 +39,17 @@ public record TextIndex(String name, int position, String language, String root)
         ? on(scan.source(), scan.columns().get(column.index()), language)
             .map(index -> new Use(index, query))
         : Optional.empty();
+  }
+
+  /** The indexes that can choose a scan's rows for a condition over its output. */
+  public static Stream<TextIndex> filtering(Expr condition, Scan scan) {
+    if (condition instanceof Expr.Special(Expr.Form form, List<Expr> parts, _)
+        && (form == Expr.Form.AND
+            || (form == Expr.Form.OR
+                && parts.stream().allMatch(part -> usedBy(part, "search", scan).isPresent())))) {
+      return parts.stream().flatMap(part -> filtering(part, scan));
+    }
+    return usedBy(condition, "search", scan).stream().map(Use::index);
   }
 
   /** A varchar is cast to text, which changes no word. */

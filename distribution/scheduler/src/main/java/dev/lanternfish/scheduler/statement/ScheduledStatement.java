@@ -6,20 +6,16 @@ import dev.lanternfish.cluster.StatementLeases;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.exec.call.ClientDemand;
 import dev.lanternfish.exec.call.SearchOrder;
-import dev.lanternfish.expr.library.Distance;
-import dev.lanternfish.expr.library.SearchFunctions;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.PlanNode;
-import dev.lanternfish.plan.Project;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.CoordinatorRows;
@@ -41,7 +37,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntSupplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What all the attempts at one plan share. */
@@ -250,25 +245,6 @@ final class ScheduledStatement {
     return submitter.pieces().isPresent() ? all : node.storage().prune(scan, all);
   }
 
-  /** A search through an index reads a few rows of each file, whose codes are stored together. */
-  private static List<Split> fit(Fragment fragment, List<Split> splits) {
-    boolean indexed =
-        fragment
-            .root()
-            .descendants()
-            .flatMap(
-                node ->
-                    node instanceof Project project
-                        ? project.expressions().stream()
-                        : Stream.empty())
-            .anyMatch(
-                value ->
-                    value instanceof Expr.Call call
-                        && (call.function().equals(Distance.VIA_INDEX)
-                            || call.function().equals(SearchFunctions.BM25)));
-    return indexed ? Split.joinAdjacent(splits) : splits;
-  }
-
   /** Blocks the first time. Every attempt reads the same splits. */
   List<Split> splits(Fragment fragment) {
     return splits.computeIfAbsent(
@@ -277,7 +253,10 @@ final class ScheduledStatement {
             fragment
                 .scan()
                 .filter(scan -> !(scan.source() instanceof ScanSource.Coordinator))
-                .map(scan -> fit(fragment, listSplits(scan)))
+                .map(
+                    scan ->
+                        IndexedSplits.fit(
+                            fragment, listSplits(scan), submitter.pieces().isPresent()))
                 .orElse(List.of()));
   }
 

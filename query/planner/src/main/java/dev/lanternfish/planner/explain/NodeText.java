@@ -3,7 +3,6 @@ package dev.lanternfish.planner.explain;
 import static java.util.stream.Collectors.joining;
 
 import dev.lanternfish.core.expr.Expr;
-import dev.lanternfish.expr.library.SearchFunctions;
 import dev.lanternfish.plan.Aggregate;
 import dev.lanternfish.plan.AggregateCall;
 import dev.lanternfish.plan.Ask;
@@ -56,25 +55,12 @@ record NodeText(Annotations annotations, ZoneId zone) {
 
   private static String indexesOf(Filter filter) {
     return filter.input() instanceof Scan scan
-        ? indexesOf(filter.condition(), scan)
+        ? TextIndex.filtering(filter.condition(), scan)
+            .map(TextIndex::name)
             .distinct()
             .map(", by index %s"::formatted)
             .collect(joining())
         : "";
-  }
-
-  private static Stream<String> indexesOf(Expr condition, Scan scan) {
-    if (condition instanceof Expr.Special(Expr.Form form, List<Expr> parts, _)
-        && (form == Expr.Form.AND
-            || (form == Expr.Form.OR
-                && parts.stream()
-                    .allMatch(
-                        part ->
-                            TextIndex.usedBy(part, SearchFunctions.SEARCH, scan).isPresent())))) {
-      return parts.stream().flatMap(part -> indexesOf(part, scan));
-    }
-    return TextIndex.usedBy(condition, SearchFunctions.SEARCH, scan).stream()
-        .map(use -> use.index().name());
   }
 
   /** The node's heading, and then any lines of detail. */
