@@ -217,15 +217,33 @@ class TextIndexTest {
 
   @Test
   void aViewsReaderSearchesButGetsNoScore() throws Exception {
-    try (Sql reader =
-        new Sql(
-            DriverManager.getConnection(
-                cluster.nodes().jdbcUrl(0), "reader", "long enough secret"))) {
+    try (Sql reader = connectAsReader()) {
       String search = "SELECT count(*) FROM odd WHERE search(body, 'k7 OR k8', 'english')";
       assertThat(reader.number(search)).isEqualTo(20);
       assertThatThrownBy(() -> reader.rows("SELECT search_score(body, 'k8', 'english') FROM odd"))
           .hasMessageContaining("the right to read all of its table");
     }
+  }
+
+  @Test
+  void aReaderUnderAPolicyKeepsTheIndexButGetsNoScore() throws Exception {
+    sql.run(
+        """
+        CREATE TABLE p AS SELECT * FROM t WHERE id <= 4000; CREATE INDEX guarded ON p USING text (body);
+        ALTER TABLE p ENABLE ROW LEVEL SECURITY; CREATE POLICY early ON p USING (id < 2000);
+        GRANT SELECT ON p TO reader""");
+    try (Sql reader = connectAsReader()) {
+      String search = "SELECT count(*) FROM p WHERE search(body, 'k7')";
+      assertThat(reader.number(search)).isEqualTo(2);
+      assertThat(reader.rows("EXPLAIN " + search).toString()).contains("by index guarded");
+      assertThatThrownBy(() -> reader.rows("SELECT search_score(body, 'k7') FROM p"))
+          .hasMessageContaining("the right to read all of its table");
+    }
+  }
+
+  private static Sql connectAsReader() throws Exception {
+    return new Sql(
+        DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "reader", "long enough secret"));
   }
 
   @ParameterizedTest
