@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.task;
 
+import com.google.common.math.IntMath;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.exec.stream.Transform;
 import dev.lanternfish.expr.library.SearchFunctions;
@@ -11,8 +12,10 @@ import dev.lanternfish.plan.TextIndex;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.postings.Ranking;
 import dev.lanternfish.tables.spi.Split;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Supplier;
 import org.roaringbitmap.RoaringBitmap;
 
@@ -82,43 +85,69 @@ final class WordRanking {
     return needsAWord ? Math.max(0, worst) : worst;
   }
 
+  /**
+   * A row may cost a whole page of its file. So the first rounds are small, and by the later ones
+   * the other splits have raised the score to beat.
+   */
   private final class Rounds implements Supplier<RoaringBitmap> {
     private final Split split;
-    private final RoaringBitmap unread;
-    private long size = count;
+    private final RoaringBitmap unranked;
+    private final Queue<Ranking.Scored> ranked = new ArrayDeque<>();
+    private int rankingSize = count;
+    private int roundSize = 1;
 
-    /** No unread row has a greater score. */
+    /** No row that is not yet ranked has a greater score. */
     private double bound = Double.POSITIVE_INFINITY;
 
-    Rounds(Split split, RoaringBitmap unread) {
+    Rounds(Split split, RoaringBitmap unranked) {
       this.split = split;
-      this.unread = unread;
+      this.unranked = unranked;
     }
 
     @Override
     public RoaringBitmap get() {
-      RoaringBitmap round = new RoaringBitmap();
-      while (round.isEmpty() && !unread.isEmpty() && bound > toBeat()) {
-        round = bound > 0 ? scored() : unread.limit((int) size);
+      while (ranked.isEmpty() && !unranked.isEmpty() && bound > toBeat()) {
+        if (bound == 0) {
+          return take(unranked.limit(nextRankingSize()));
+        }
+        if (!rankMore()) {
+          // Without an index, any row may be among the best.
+          return take(unranked.clone());
+        }
       }
-      unread.andNot(round);
-      size = Math.min(size * SplitRounds.GROWTH, Integer.MAX_VALUE);
+      var round = new RoaringBitmap();
+      for (int i = 0;
+          i < roundSize && !ranked.isEmpty() && ranked.element().score() > toBeat();
+          i++) {
+        round.add(ranked.remove().row());
+      }
+      roundSize = IntMath.saturatedMultiply(roundSize, 2);
       return round;
     }
 
-    /** Without an index, any row may be among the best. */
-    private RoaringBitmap scored() {
-      var ranking = new Ranking((int) size, Math.max(0, toBeat()));
-      RoaringBitmap found =
-          storage
-              .postings()
-              .ask(
-                  root,
-                  split.file().uri(),
-                  search -> search.rank(query, formula, unread, ranking).rows())
-              .orElseGet(unread::clone);
+    private RoaringBitmap take(RoaringBitmap rows) {
+      unranked.andNot(rows);
+      return rows;
+    }
+
+    private int nextRankingSize() {
+      int size = rankingSize;
+      rankingSize = IntMath.saturatedMultiply(size, SplitRounds.GROWTH);
+      return size;
+    }
+
+    private boolean rankMore() {
+      var ranking = new Ranking(nextRankingSize(), Math.max(0, toBeat()));
+      if (storage
+          .postings()
+          .ask(root, split.file().uri(), search -> search.rank(query, formula, unranked, ranking))
+          .isEmpty()) {
+        return false;
+      }
+      ranked.addAll(ranking.bestFirst());
+      ranked.forEach(scored -> unranked.remove(scored.row()));
       bound = ranking.toBeat();
-      return found;
+      return true;
     }
   }
 }

@@ -1,15 +1,16 @@
 package dev.lanternfish.tables.postings;
 
 import java.util.Comparator;
+import java.util.List;
 import java.util.PriorityQueue;
-import org.roaringbitmap.RoaringBitmap;
 
-/** Keeps the best few of the rows that are offered. Of equal ones it keeps the first. */
+/** Keeps the best few of the rows that are offered. */
 public final class Ranking {
-  private record Scored(int row, double score) {}
+  public record Scored(int row, double score) {}
 
-  private final PriorityQueue<Scored> worstFirst =
-      new PriorityQueue<>(Comparator.comparingDouble(Scored::score));
+  private static final Comparator<Scored> BY_SCORE = Comparator.comparingDouble(Scored::score);
+
+  private final PriorityQueue<Scored> worstFirst = new PriorityQueue<>(BY_SCORE);
   private final int size;
   private double toBeat;
 
@@ -38,11 +39,11 @@ public final class Ranking {
     return toBeat;
   }
 
-  public boolean isFull() {
+  private boolean isFull() {
     return worstFirst.size() == size;
   }
 
-  public RoaringBitmap rows() {
-    return RoaringBitmap.bitmapOfUnordered(worstFirst.stream().mapToInt(Scored::row).toArray());
+  public List<Scored> bestFirst() {
+    return worstFirst.stream().sorted(BY_SCORE.reversed()).toList();
   }
 }

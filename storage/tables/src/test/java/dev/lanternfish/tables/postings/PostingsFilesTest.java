@@ -147,7 +147,9 @@ class PostingsFilesTest {
               .ask(ROOT, "data", search -> search.rank(query, formula, allowed, new Ranking(10, 0)))
               .orElseThrow();
       List<Double> expected = best.apply(allowed.stream());
-      assertThat(best.apply(ranked.rows().stream())).as(written).isEqualTo(expected);
+      assertThat(best.apply(ranked.bestFirst().stream().mapToInt(Ranking.Scored::row)))
+          .as(written)
+          .isEqualTo(expected);
       assertThat(ranked.toBeat()).isEqualTo(expected.size() == 10 ? expected.getLast() : 0);
     }
   }
