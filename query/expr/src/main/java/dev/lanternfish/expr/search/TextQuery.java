@@ -2,6 +2,7 @@ package dev.lanternfish.expr.search;
 
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -58,10 +59,16 @@ public record TextQuery(Language language, List<Term> terms, List<List<Phrase>> 
   }
 
   public static boolean isValid(String query, String language) {
+    if (query.length() <= MOST_TERMS) {
+      return Language.find(language).isPresent();
+    }
     try {
       var _ = parse(query, language);
       return true;
-    } catch (SqlException _) {
+    } catch (SqlException e) {
+      if (e.state() != SqlState.PROGRAM_LIMIT_EXCEEDED && Language.find(language).isPresent()) {
+        throw e;
+      }
       return false;
     }
   }

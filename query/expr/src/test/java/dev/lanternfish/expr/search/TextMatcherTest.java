@@ -65,7 +65,7 @@ class TextMatcherTest {
     for (int i = 0; i < 20_000; i++) {
       int[] drawn = random.ints(12, 0, letters.length).map(nth -> letters[nth]).toArray();
       String text = new String(drawn, 0, random.nextInt(drawn.length));
-      assertThat(TextQuery.isValid(text, "english")).isTrue();
+      assertThat(TextQuery.parse(text, "english").terms()).hasSizeLessThanOrEqualTo(text.length());
       for (words.start(text); words.next(); ) {
         assertThat(Language.ENGLISH.newStemmer().apply(words.word()).codePointAt(0))
             .as(text)

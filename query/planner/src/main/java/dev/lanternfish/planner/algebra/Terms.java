@@ -8,6 +8,8 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.expr.library.Functions;
+import dev.lanternfish.expr.library.SearchFunctions;
+import dev.lanternfish.expr.search.TextQuery;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -276,7 +278,9 @@ public final class Terms {
     return switch (term) {
       case Variable _, Term.Literal _ -> true;
       case Term.Call call ->
-          Equality.COMPARISONS.contains(call.function()) || NEVER_FAIL.contains(call.function());
+          Equality.COMPARISONS.contains(call.function())
+              || NEVER_FAIL.contains(call.function())
+              || isValidSearch(call);
       case Term.Special special ->
           switch (special.form()) {
             case AND, OR, NOT, IS_NULL, IS_DISTINCT_FROM, IN, CASE, COALESCE -> true;
@@ -285,6 +289,13 @@ public final class Terms {
           };
       case Term.ModelAnswer _, Term.ModelError _, Term.Let _, Term.Subquery _ -> false;
     };
+  }
+
+  private static boolean isValidSearch(Term.Call call) {
+    return call.function().equals(SearchFunctions.SEARCH)
+        && call.arguments().get(1) instanceof Term.Literal(_, String query)
+        && call.arguments().get(2) instanceof Term.Literal(_, String language)
+        && TextQuery.isValid(query, language);
   }
 
   private static boolean isWidening(SqlType from, SqlType to) {

@@ -2,8 +2,6 @@ package dev.lanternfish.planner.rewrite;
 
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
-import dev.lanternfish.expr.library.SearchFunctions;
-import dev.lanternfish.expr.search.TextQuery;
 import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Rel;
@@ -103,11 +101,7 @@ final class SafeRows {
       return ON_ANY_TYPE.contains(function)
           || (ON_TEXTS.contains(function)
               && arguments.stream().allMatch(text -> Equality.isText(text.type())))
-          || (LIKE.contains(function) && isWholePattern(arguments.getLast()))
-          || (function.equals(SearchFunctions.SEARCH)
-              && arguments.get(1) instanceof Term.Literal(_, String query)
-              && arguments.get(2) instanceof Term.Literal(_, String language)
-              && TextQuery.isValid(query, language));
+          || (LIKE.contains(function) && isWholePattern(arguments.getLast()));
     }
     return Logic.is(term, Expr.Form.ARRAY)
         || (Logic.is(term, Expr.Form.CAST)

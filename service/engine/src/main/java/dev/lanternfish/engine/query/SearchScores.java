@@ -2,6 +2,8 @@ package dev.lanternfish.engine.query;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
@@ -18,9 +20,12 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.rewrite.ResolveScores;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.tables.ColumnCounts;
 import dev.lanternfish.tables.TableIndex;
+import dev.lanternfish.tables.TableName;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -76,13 +81,31 @@ record SearchScores(StatementScope scope) {
   /** A score tells how many of the table's rows have each word. */
   private void requireAllRows(TextIndex index) {
     CatalogSnapshot catalog = scope.transaction().tableCatalog();
-    if (TableIndex.all(catalog).stream()
-        .filter(each -> each.root(catalog).equals(Optional.of(index.root())))
-        .noneMatch(each -> scope.principal().mayRead(scope.catalog(), each.table(catalog)))) {
-      throw new SqlException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "search_score needs the right to read all of its table, since a score depends on every row: filter with search instead");
+    TableName table =
+        TableIndex.all(catalog).stream()
+            .filter(each -> each.root(catalog).equals(Optional.of(index.root())))
+            .findFirst()
+            .orElseThrow(SearchScores::hiddenRows)
+            .table(catalog);
+    RelationEntry relation =
+        scope
+            .catalog()
+            .relation(new QualifiedName(table.schema(), table.name()))
+            .orElseThrow(SearchScores::hiddenRows);
+    var whole = new RequiredPrivilege.OnRelation(relation, Privilege.SELECT);
+    var columns = new ColumnPrivileges(scope, relation);
+    try {
+      scope.require(new RequiredPrivilege.OnSchema(relation.schema(), Privilege.USAGE));
+      scope.require(columns.exist() ? whole.onColumn(columns.keys().get(index.position())) : whole);
+    } catch (SqlException e) {
+      throw e.state() == SqlState.INSUFFICIENT_PRIVILEGE ? hiddenRows() : e;
     }
+  }
+
+  private static SqlException hiddenRows() {
+    return new SqlException(
+        SqlState.FEATURE_NOT_SUPPORTED,
+        "search_score needs the right to read every row of its table, since a score depends on them all: filter with search instead");
   }
 
   /** Gives each distinct {@link TextCounts} of a text in these files, and how many have it. */

@@ -221,7 +221,7 @@ class TextIndexTest {
       String search = "SELECT count(*) FROM odd WHERE search(body, 'k7 OR k8', 'english')";
       assertThat(reader.number(search)).isEqualTo(20);
       assertThatThrownBy(() -> reader.rows("SELECT search_score(body, 'k8', 'english') FROM odd"))
-          .hasMessageContaining("the right to read all of its table");
+          .hasMessageContaining("the right to read every row");
     }
   }
 
@@ -237,7 +237,23 @@ class TextIndexTest {
       assertThat(reader.number(search)).isEqualTo(2);
       assertThat(reader.rows("EXPLAIN " + search).toString()).contains("by index guarded");
       assertThatThrownBy(() -> reader.rows("SELECT search_score(body, 'k7') FROM p"))
-          .hasMessageContaining("the right to read all of its table");
+          .hasMessageContaining("the right to read every row");
+    }
+  }
+
+  @Test
+  void aGrantOnTheColumnGivesScoresUntilItIsRevoked() throws Exception {
+    String scores = "SELECT search_score(body, 'a') FROM shown";
+    sql.run(
+        """
+        CREATE TABLE c AS SELECT 1 AS id, 'a' AS body; CREATE INDEX ON c USING text (body);
+        CREATE VIEW shown AS TABLE c; GRANT SELECT ON shown TO reader; GRANT SELECT (body) ON c TO reader""");
+    try (Sql reader = connectAsReader()) {
+      reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ");
+      assertThat(reader.number(scores)).isPositive();
+      sql.run("REVOKE SELECT (body) ON c FROM reader");
+      assertThatThrownBy(() -> reader.rows(scores))
+          .hasMessageContaining("the right to read every row");
     }
   }
 
