@@ -70,7 +70,7 @@ final class Inquiry {
     boolean skipped = false;
     for (Peer peer : peers.claimants(key().shard())) {
       if (mayPayAgain() && peers.isSlow(peer)) {
-        if (slowPeers == SlowPeers.SKIPPED) {
+        if (slowPeers == SlowPeers.SKIPPED || (slowPeers == SlowPeers.NONE_MET && peers.wasJustGivenUp(peer, WAIT_FOR_SLOW_NANOS))) {
           skipped = true;
           continue;
         }
@@ -106,6 +106,7 @@ final class Inquiry {
   private void goOnWithoutSlowPeers() {
     if (!ended && mayPayAgain()) {
       end();
+      peers.gaveUpOnSlow(key().shard());
       var next = new Inquiry(peers, lookup, null, certain, epoch, again);
       next.slowPeers = SlowPeers.SKIPPED;
       peers.began(next);

@@ -105,6 +105,7 @@ final class PeerWriters implements Flusher.Flushable {
 
     long lastClaim;
     int openRequests;
+    long givenUpAt = Long.MIN_VALUE;
     List<Inquiry> unsent = new ArrayList<>();
   }
 
@@ -271,8 +272,22 @@ final class PeerWriters implements Flusher.Flushable {
     return membership.isSlow(peer);
   }
 
+  /** A look-up has waited in vain for the slow peers that claim the shard. */
+  void gaveUpOnSlow(int shard) {
+    claimants(shard).stream().filter(this::isSlow).forEach(peer -> writer(peer).givenUpAt = loop.nanos());
+  }
+
+  /** Then a call's second look-up, for its failures, would only wait as long again. */
+  boolean wasJustGivenUp(Peer slow, long withinNanos) {
+    return writer(slow).givenUpAt > loop.nanos() - withinNanos;
+  }
+
+  private PeerWriter writer(Peer claimant) {
+    return requireNonNull(peerWriters.get(claimant));
+  }
+
   void ask(Peer claimant, Inquiry inquiry) {
-    requireNonNull(peerWriters.get(claimant)).unsent.add(inquiry);
+    writer(claimant).unsent.add(inquiry);
     flusher.soon(this);
   }
 

@@ -140,6 +140,21 @@ class SlowOwnerTest extends Simulated {
   }
 
   @Test
+  void aCallWaitsOnlyOnceForASlowWorker() {
+    world.query(rows("earlier", 100)).finish();
+    world.network.starvedPeriod = Timeline.nanos(8);
+    world.control.setSlowedBy(starve().member, Resource.PROCESSOR);
+    world.time.run(1);
+
+    int before = gateway.arrivals.size();
+    long asked = world.time.now();
+    world.query(rows("asked", 100)).finish().assertRight();
+
+    assertThat(gateway.arrivals.get(before + 99).at - asked)
+        .isBetween(Timeline.nanos(0.75), Timeline.nanos(1.1));
+  }
+
+  @Test
   @KnownBug(value = "Z3920", failure = "expected: 100 but was")
   void aSmallQueryDoesNotBuyWhatASlowWorkerHasJustBought() {
     world.store.refusesUploads = true;
