@@ -44,6 +44,7 @@ final class EstimateFunctions {
         "sample_rate(bigint, int8[], float8[], float8) float8", EstimateFunctions::rates);
     library.addKernel("sample_listed(float8, bytea) bool", EstimateFunctions::listed);
     library.addKernel("sample_takes(float8, float8) bool", EstimateFunctions::belowRate);
+    library.add("sample_suffices(bool) bool", EstimateFunctions::suffices);
     // The other arguments tell the planner how many rows pass.
     library.addKernel("expect_rows(bool, float8, bigint?) bool", batch -> batch.argument(0));
     library.add("within_bounds(float8, float8, float8) float8", EstimateFunctions::withinBounds);
@@ -115,6 +116,13 @@ final class EstimateFunctions {
       passed[row] = DrawFilter.mayHold(filter, Double.longBitsToDouble(draws[row])) ? 1 : 0;
     }
     return batch.result(passed);
+  }
+
+  private static boolean suffices(Row row) {
+    if (!row.bool(0)) {
+      throw new SqlException(SqlState.NO_DATA_FOUND, "too few of the sample's rows have a value");
+    }
+    return true;
   }
 
   private static double withinBounds(Row row) {

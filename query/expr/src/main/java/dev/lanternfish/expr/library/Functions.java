@@ -51,6 +51,7 @@ public final class Functions {
           "sample_path",
           "sample_rate",
           "sample_stream",
+          "sample_suffices",
           "sample_takes",
           "search_bm25",
           "search_counts",

@@ -114,6 +114,24 @@ public final class EstimateSite {
                             : Outcomes.hasValueOrFailed(measure.value())));
   }
 
+  /**
+   * Whether {@linkplain SampleRates#tentative tentative} rates would fail the plan before any call
+   * and any row, so that it could begin again at no charge.
+   */
+  public boolean mayBeTentative() {
+    Rel top = plan;
+    while (top instanceof Rel.Compute compute
+        && Rels.terms(compute).stream()
+            .noneMatch(term -> Terms.hasCalls(term) || Terms.hasSubquery(term))) {
+      top = compute.input();
+    }
+    return isOwn(top)
+        && nodes(plan).filter(EstimateCall::isIn).count() == 1
+        && population.strata().isEmpty()
+        && mayGrow()
+        && !growsByAnswers();
+  }
+
   public boolean readsAnotherDatabase() {
     return nodes(population.rows())
         .anyMatch(

@@ -115,6 +115,21 @@ final class SamplePlan {
     }
     unplaced = steps.compute("unplaced", Logic.or(failures));
     population.measures().forEach(measure -> tallies.put(measure, tally(measure)));
+    if (rates.tentative()) {
+      requireEnoughRows();
+    }
+  }
+
+  private void requireEnoughRows() {
+    List<Term> enough = new ArrayList<>();
+    tallies.forEach(
+        (measure, tally) -> {
+          if (!measure.isFixed()) {
+            Term all = steps.countOver("serving", tally.serves, List.of(), draw, Steps.ALL_ROWS);
+            enough.add(compare(all, ">=", bigint(measure.size())));
+          }
+        });
+    steps.filter(expecting(largestSize(population), call("sample_suffices", Logic.and(enough))));
   }
 
   static long largestSize(Population population) {

@@ -16,17 +16,23 @@ import org.jspecify.annotations.Nullable;
  * @param otherwise for the strata that are not listed
  * @param sourceRows a filter that passes all that {@link EstimateSite#sourceRows} gave for these
  *     rates or higher ones
+ * @param tentative whether the plan must find out if enough rows serve. If not, it fails with P0002
+ *     before any call
  */
 public record SampleRates(
-    SortedMap<Long, Double> byStratum, double otherwise, @Nullable Slice sourceRows) {
+    SortedMap<Long, Double> byStratum, double otherwise, @Nullable Slice sourceRows, boolean tentative) {
   static final SampleRates ALL_ROWS = new SampleRates(new TreeMap<>(), 1);
 
   public SampleRates(SortedMap<Long, Double> byStratum, double otherwise) {
-    this(byStratum, otherwise, null);
+    this(byStratum, otherwise, null, false);
   }
 
   public SampleRates among(@Nullable Slice filter) {
-    return new SampleRates(byStratum, otherwise, filter);
+    return new SampleRates(byStratum, otherwise, filter, tentative);
+  }
+
+  public SampleRates tentatively() {
+    return new SampleRates(byStratum, otherwise, sourceRows, true);
   }
 
   double highest() {

@@ -54,6 +54,12 @@ final class SampleRounds {
     return design;
   }
 
+  /** The first rates, which most samples need not raise. */
+  SampleRates tentativeRates() {
+    SampleRates rates = design.rates().among(sourceRows());
+    return design.ratesToTry().isPresent() ? rates.tentatively() : rates;
+  }
+
   /** Raises the rates until enough of the drawn rows serve. */
   SampleRates finalRates() {
     if (site.mayGrow() && !site.growsByAnswers() && design.ratesToTry().isPresent()) {

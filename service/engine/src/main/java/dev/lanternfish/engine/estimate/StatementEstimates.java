@@ -17,8 +17,17 @@ import java.util.function.Consumer;
  * Finds how many rows each estimate must draw of each group: it counts the groups, and then raises
  * the rates in rounds until enough of the drawn rows serve. A job keeps none of this, since its
  * snapshot and its stored answers lead each run to the same rates.
+ *
+ * @param tentative whether to skip the rounds, for a plan that {@link #mayBeTentative}
  */
-public record StatementEstimates(Subplans subplans, Consumer<String> remarks) implements Strategy {
+public record StatementEstimates(Subplans subplans, Consumer<String> remarks, boolean tentative) implements Strategy {
+  /** See {@link EstimateSite#mayBeTentative}. */
+  public static boolean mayBeTentative(PlannedQuery plan) {
+    return EstimateSite.next(plan.after(Phase.NORMALIZE).rel())
+        .filter(EstimateSite::mayBeTentative)
+        .isPresent();
+  }
+
   @Override
   public PlannedQuery prepare(PlannedQuery plan) {
     return sample(plan, true);
@@ -51,7 +60,7 @@ public record StatementEstimates(Subplans subplans, Consumer<String> remarks) im
       SampleDesign design = rounds.design();
       // The planner may have found that the statement needs no answer, as under WHERE false.
       boolean needless = site.growsByAnswers() && first.plan().callSites().isEmpty();
-      SampleRates rates = toRun && !needless ? rounds.finalRates() : design.rates();
+      SampleRates rates = !toRun || needless ? design.rates() : tentative ? rounds.tentativeRates() : rounds.finalRates();
       remark(site, design, toRun);
       plan = plan.resume(Phase.NORMALIZE, _ -> site.lower(rates, design::rows));
     }

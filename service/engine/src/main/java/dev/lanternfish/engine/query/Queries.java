@@ -106,7 +106,9 @@ public final class Queries {
   }
 
   private Result.Rows run(BoundQuery bound, long rowLimit, StrategyRunner runner) {
-    return bound.withRows(runner.stream(planToRun(bound.query(), null, rowLimit), Map.of()));
+    PlannedQuery plan = planToRun(bound.query(), null, rowLimit);
+    return bound.withRows(
+        rowLimit == Long.MAX_VALUE ? runner.streamAll(plan) : runner.stream(plan, Map.of()));
   }
 
   public PlannedQuery plan(Query query, @Nullable WriteTarget target, long rowLimit) {

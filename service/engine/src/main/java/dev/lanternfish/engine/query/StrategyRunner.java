@@ -35,6 +35,30 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
     return stream(plan, inputs, strategies(plan, scope::remark));
   }
 
+  /**
+   * For a client that wants all rows now. A lone estimate is first tried at its first rates, which
+   * spares it a plan and a pass over the table unless many of its texts are NULL.
+   */
+  RowStream streamAll(PlannedQuery plan) {
+    if (StatementEstimates.mayBeTentative(plan)) {
+      List<String> remarks = new ArrayList<>();
+      try {
+        List<Page> pages = new ArrayList<>();
+        stream(plan, Map.of(), strategies(plan, remarks::add, true)).forEach(pages::add);
+        remarks.forEach(scope::remark);
+        Iterator<Page> left = pages.iterator();
+        return () -> left.hasNext() ? left.next() : null;
+      } catch (SqlException e) {
+        if (e.state() != SqlState.NO_DATA_FOUND) {
+          throw e;
+        }
+        checkNotCancelled();
+        scope.tracked().detach();
+      }
+    }
+    return stream(plan, Map.of());
+  }
+
   /** All the pages. If a decision is refuted, it runs the plan again without any. */
   List<Page> collect(PlannedQuery plan, Map<String, Iterator<Page>> inputs) {
     try (var claim = new Heap.Claim()) {
@@ -59,7 +83,7 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
       strategies.all.forEach(Strategy::withdraw);
       pages.clear();
       PlannedQuery again = plan;
-      for (Strategy strategy : neverRefuted(_ -> {})) {
+      for (Strategy strategy : neverRefuted(_ -> {}, false)) {
         again = strategy.prepare(again);
       }
       executions.start(again, inputs, strategies.purpose.get()).forEach(keep);
@@ -170,6 +194,10 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
   private record Strategies(List<Strategy> all, Supplier<Purpose> purpose) {}
 
   private Strategies strategies(PlannedQuery plan, Consumer<String> remarks) {
+    return strategies(plan, remarks, false);
+  }
+
+  private Strategies strategies(PlannedQuery plan, Consumer<String> remarks, boolean tentative) {
     var proxies =
         new StatementProxies(
             new ProxyStore(scope.services().storage().store()),
@@ -180,14 +208,14 @@ record StrategyRunner(StatementScope scope, Executions executions) implements Su
             remarks,
             plan.showsRows());
     return new Strategies(
-        Stream.concat(neverRefuted(remarks).stream(), Stream.of(proxies)).toList(),
+        Stream.concat(neverRefuted(remarks, tentative).stream(), Stream.of(proxies)).toList(),
         proxies::purpose);
   }
 
   /** A second run keeps these, since it would be costly to go without them. */
-  private List<Strategy> neverRefuted(Consumer<String> remarks) {
+  private List<Strategy> neverRefuted(Consumer<String> remarks, boolean tentative) {
     return List.of(
-        new StatementEstimates(this, remarks),
+        new StatementEstimates(this, remarks, tentative),
         new ViewCounts(scope, this),
         new SameRowsForBatches(this),
         new IndexStrategy(scope, this, remarks),

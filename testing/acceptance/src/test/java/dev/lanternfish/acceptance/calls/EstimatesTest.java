@@ -280,6 +280,24 @@ class EstimatesTest {
         .isEqualTo(SAMPLE);
   }
 
+  /** A write takes the pilot and the rounds, and a query first tries without them. */
+  @ParameterizedTest
+  @CsvSource({"0, true", "2, true", "60, false", "97, false", "100, false"})
+  void aFirstTryGivesWhatTheRoundsGiveForTheSameCalls(int percentNull, boolean enough) throws Exception {
+    String query =
+        "SELECT count(*), %s FROM (SELECT CASE WHEN id %% 100 >= %d THEN 'text ' || id END AS body FROM tickets) t"
+            .formatted(interval(SHARE), percentNull);
+    sql.run("SET model_cache = 'off'");
+    long calls = calls("CREATE TABLE by_rounds_%d AS %s".formatted(percentNull, query));
+
+    assertThat(calls(query)).isEqualTo(calls).isEqualTo(percentNull < 100 ? SAMPLE : 0);
+    assertThat(sql.rows(query)).isEqualTo(sql.rows("TABLE by_rounds_" + percentNull));
+    sql.run("SET report_time = on");
+    String notices = notices(query);
+    assertThat(notices).containsOnlyOnce("estimate: from a sample");
+    assertThat(notices.contains(" in 2 runs")).as(notices).isEqualTo(enough);
+  }
+
   @Test
   void anAnswerThatWasNeverMetIsBounded() throws Exception {
     String never =
