@@ -1,6 +1,7 @@
 package dev.lanternfish.calls.answers;
 
 import dev.lanternfish.store.ObjectStore;
+import com.google.common.util.concurrent.Uninterruptibles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -28,6 +29,8 @@ final class RunCache implements AutoCloseable {
 
   private static final Duration LATELY = Duration.ofMinutes(5);
 
+  private static final Duration YIELD = Duration.ofMillis(250);
+
   final Path folder;
   final Slots reads = new Slots(96, 32);
   final Slots smallReads = new Slots(64, 32);
@@ -46,6 +49,13 @@ final class RunCache implements AutoCloseable {
 
   Runs of(long namespace) {
     return namespaces.computeIfAbsent(namespace, _ -> new Runs(store, namespace, this, manifests));
+  }
+
+  /** Delays a read that nobody waits for, while look-ups have more to read than they may. */
+  void yieldToLookUps() {
+    if (reads.pages().hasQueuedThreads() || smallReads.pages().hasQueuedThreads()) {
+      Uninterruptibles.sleepUninterruptibly(YIELD);
+    }
   }
 
   /** For more pages. Index blocks are always kept. */

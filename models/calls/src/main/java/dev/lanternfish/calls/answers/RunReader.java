@@ -45,6 +45,9 @@ final class RunReader implements AutoCloseable {
   /** Few, so that look-ups get most of the store's connections. */
   static final int WARMING_READS = 8;
 
+  /** An index block is fetched for a look-up only once more of its pages than this were wanted. */
+  private static final int PAGES_BEFORE_BLOCK = 4;
+
   final AnswerFile file;
 
   /**
@@ -59,6 +62,7 @@ final class RunReader implements AutoCloseable {
   private final Striped<Lock> fetchingBlock = Striped.lazyWeakLock(1 << 16);
   private final Striped<Lock> fetchingPages = Striped.lazyWeakLock(1 << 16);
   private final Map<RunDirectory.Stretch, Integer> wantedPages = new ConcurrentHashMap<>();
+  private final Map<Integer, Integer> wantedOfBlock = new ConcurrentHashMap<>();
   private final Lock opening = new ReentrantLock();
   private final AtomicBoolean warned = new AtomicBoolean();
   private volatile @Nullable RunCopy copy;
@@ -109,7 +113,12 @@ final class RunReader implements AutoCloseable {
           .add(key);
     }
     byPage.remove(-1);
-    fetchBlocks(open, byPage.keySet().stream().map(directory.pages::get), slots.stretches());
+    List<Page> pages = byPage.keySet().stream().map(directory.pages::get).toList();
+    pages.stream()
+        .filter(page -> !open.hasBlock(page.block()))
+        .forEach(page -> wantedOfBlock.merge(page.block(), 1, Integer::sum));
+    Concurrently.forEach(
+        lackingBlocks(open, pages.stream().filter(page -> isWorthItsBlock(directory, page))), slots.stretches(), block -> fetchBlock(open, block));
     Predicate<CallKey> settledHere =
         key -> {
           Entry entry = open.find(key);
@@ -121,7 +130,7 @@ final class RunReader implements AutoCloseable {
     byPage.values().forEach(wanted -> wanted.removeIf(settledHere));
     byPage.values().removeIf(List::isEmpty);
     Concurrently.forEach(
-        byPage.keySet().stream().collect(groupingBy(directory::stretchOf)).entrySet(),
+        byPage.keySet().stream().filter(page -> open.hasBlock(directory.pages.get(page).block())).collect(groupingBy(directory::stretchOf)).entrySet(),
         slots.stretches(),
         stretch -> {
           // Another look-up may be fetching the same pages, or have done so meanwhile.
@@ -151,6 +160,16 @@ final class RunReader implements AutoCloseable {
             wanted.forEach(key -> lost.accept(key, directory.newestMillis));
           }
         });
+  }
+
+  /**
+   * A page settles its keys by itself. So a new owner's first look-ups read their pages, in one
+   * round trip, and leave a large block to {@link #warm}.
+   */
+  private boolean isWorthItsBlock(RunDirectory directory, Page page) {
+    int wanted = wantedOfBlock.getOrDefault(page.block(), 0);
+    return wanted > PAGES_BEFORE_BLOCK
+        || directory.blocks.get(page.block()).bytes() <= (long) PAGES_BEFORE_BLOCK * page.bytes();
   }
 
   /**
@@ -190,7 +209,13 @@ final class RunReader implements AutoCloseable {
   void warm(BitSet shards, Semaphore slots) {
     if (file.name().shards().intersects(shards)) {
       RunCopy open = open();
-      fetchBlocks(open, open.directory.pagesOf(shards).stream(), slots);
+      Concurrently.forEach(
+          lackingBlocks(open, open.directory.pagesOf(shards).stream()),
+          slots,
+          block -> {
+            cache.yieldToLookUps();
+            fetchBlock(open, block);
+          });
     }
   }
 
@@ -215,10 +240,8 @@ final class RunReader implements AutoCloseable {
     }
   }
 
-  private void fetchBlocks(RunCopy open, Stream<Page> pages, Semaphore slots) {
-    List<Integer> blocks =
-        pages.map(Page::block).distinct().filter(block -> !open.hasBlock(block)).toList();
-    Concurrently.forEach(blocks, slots, block -> fetchBlock(open, block));
+  private static List<Integer> lackingBlocks(RunCopy open, Stream<Page> pages) {
+    return pages.map(Page::block).distinct().filter(block -> !open.hasBlock(block)).toList();
   }
 
   /** Without its index block, every look-up in a page reads that page. */
@@ -247,7 +270,7 @@ final class RunReader implements AutoCloseable {
     Page page = open.directory.pages.get(number);
     boolean keep = cache.hasRoom();
     fetchedAtNanos = System.nanoTime();
-    if (!keep && page.uniform() && wanted.size() == 1) {
+    if (!keep && page.uniform() && open.hasBlock(page.block()) && wanted.size() == 1) {
       int bytes = page.bytes() / page.count();
       long offset = page.offset() + (long) bytes * open.likelySlot(page, wanted.iterator().next());
       Entry.pick(fetch(Fetch.PAGE, offset, bytes), wanted, found);

@@ -44,20 +44,34 @@ class RunsTest {
   @TempDir private Path folder;
 
   @Test
-  void aNewOwnerNeedsThreeReadsForItsFirstAnswerAndThenNoneForAMiss() {
+  void aNewOwnerNeedsTwoReadsForItsFirstAnswerAndThenNoneForAMiss() {
     List<Entry> entries = upload(samples.entries(200_000, 3));
     compactAll(NOW);
     try (RunCache cache = cache(1 << 30)) {
       Runs runs = cache.of(NAMESPACE);
       store.reads.set(0);
       assertThat(found(runs, entries.subList(0, 1))).hasSize(1);
-      assertThat(store.reads).hasValue(3);
+      assertThat(store.reads).hasValue(2);
 
       runs.warm(Segment.allShards());
       assertThat(samples.entries(5000, 3)).allMatch(miss -> runs.find(miss.key(), 0) == null);
       assertThat(found(runs, entries)).hasSameSizeAs(entries);
       store.refusesReads = true;
       assertThat(found(runs, entries)).hasSameSizeAs(entries);
+    }
+  }
+
+  @Test
+  void missesThatComeOneByOneSoonBringTheIndex() {
+    upload(samples.entries(200_000, 3));
+    compactAll(NOW);
+    try (RunCache cache = cache(1 << 30)) {
+      Runs runs = cache.of(NAMESPACE);
+      store.reads.set(0);
+      assertThat(samples.entries(2000, 3)).allMatch(miss -> found(runs, List.of(miss)).isEmpty());
+
+      int blocks = runs.all().getFirst().copy().orElseThrow().directory.blocks.size();
+      assertThat(store.reads).as("the directory, and four pages before each block").hasValue(1 + 5 * blocks);
     }
   }
 
