@@ -70,7 +70,9 @@ final class Inquiry {
     boolean skipped = false;
     for (Peer peer : peers.claimants(key().shard())) {
       if (mayPayAgain() && peers.isSlow(peer)) {
-        if (slowPeers == SlowPeers.SKIPPED || (slowPeers == SlowPeers.NONE_MET && peers.wasJustGivenUp(peer, WAIT_FOR_SLOW_NANOS))) {
+        if (slowPeers == SlowPeers.SKIPPED
+            || (slowPeers == SlowPeers.NONE_MET
+                && peers.wasJustGivenUp(peer, WAIT_FOR_SLOW_NANOS))) {
           skipped = true;
           continue;
         }

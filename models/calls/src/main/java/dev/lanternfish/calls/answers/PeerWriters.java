@@ -274,7 +274,9 @@ final class PeerWriters implements Flusher.Flushable {
 
   /** A look-up has waited in vain for the slow peers that claim the shard. */
   void gaveUpOnSlow(int shard) {
-    claimants(shard).stream().filter(this::isSlow).forEach(peer -> writer(peer).givenUpAt = loop.nanos());
+    claimants(shard).stream()
+        .filter(this::isSlow)
+        .forEach(peer -> writer(peer).givenUpAt = loop.nanos());
   }
 
   /** Then a call's second look-up, for its failures, would only wait as long again. */

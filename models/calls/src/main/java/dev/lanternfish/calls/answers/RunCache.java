@@ -1,7 +1,7 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.store.ObjectStore;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -118,7 +118,9 @@ final class RunReader implements AutoCloseable {
         .filter(page -> !open.hasBlock(page.block()))
         .forEach(page -> wantedOfBlock.merge(page.block(), 1, Integer::sum));
     Concurrently.forEach(
-        lackingBlocks(open, pages.stream().filter(page -> isWorthItsBlock(directory, page))), slots.stretches(), block -> fetchBlock(open, block));
+        lackingBlocks(open, pages.stream().filter(page -> isWorthItsBlock(directory, page))),
+        slots.stretches(),
+        block -> fetchBlock(open, block));
     Predicate<CallKey> settledHere =
         key -> {
           Entry entry = open.find(key);
@@ -130,7 +132,10 @@ final class RunReader implements AutoCloseable {
     byPage.values().forEach(wanted -> wanted.removeIf(settledHere));
     byPage.values().removeIf(List::isEmpty);
     Concurrently.forEach(
-        byPage.keySet().stream().filter(page -> open.hasBlock(directory.pages.get(page).block())).collect(groupingBy(directory::stretchOf)).entrySet(),
+        byPage.keySet().stream()
+            .filter(page -> open.hasBlock(directory.pages.get(page).block()))
+            .collect(groupingBy(directory::stretchOf))
+            .entrySet(),
         slots.stretches(),
         stretch -> {
           // Another look-up may be fetching the same pages, or have done so meanwhile.

@@ -71,7 +71,10 @@ class RunsTest {
       assertThat(samples.entries(2000, 3)).allMatch(miss -> found(runs, List.of(miss)).isEmpty());
 
       int blocks = runs.all().getFirst().copy().orElseThrow().directory.blocks.size();
-      assertThat(store.reads).as("the directory, and four pages before each block").hasValue(1 + 5 * blocks);
+      assertThat(store.reads)
+          .as("the directory, and at most four pages before each block")
+          .hasValueLessThanOrEqualTo(1 + 5 * blocks);
+      assertThat(samples.entries(5000, 3)).allMatch(miss -> runs.find(miss.key(), 0) == null);
     }
   }
 

@@ -20,7 +20,10 @@ import org.jspecify.annotations.Nullable;
  *     before any call
  */
 public record SampleRates(
-    SortedMap<Long, Double> byStratum, double otherwise, @Nullable Slice sourceRows, boolean tentative) {
+    SortedMap<Long, Double> byStratum,
+    double otherwise,
+    @Nullable Slice sourceRows,
+    boolean tentative) {
   static final SampleRates ALL_ROWS = new SampleRates(new TreeMap<>(), 1);
 
   public SampleRates(SortedMap<Long, Double> byStratum, double otherwise) {

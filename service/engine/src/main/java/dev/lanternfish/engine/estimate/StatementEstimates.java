@@ -20,7 +20,8 @@ import java.util.function.Consumer;
  *
  * @param tentative whether to skip the rounds, for a plan that {@link #mayBeTentative}
  */
-public record StatementEstimates(Subplans subplans, Consumer<String> remarks, boolean tentative) implements Strategy {
+public record StatementEstimates(Subplans subplans, Consumer<String> remarks, boolean tentative)
+    implements Strategy {
   /** See {@link EstimateSite#mayBeTentative}. */
   public static boolean mayBeTentative(PlannedQuery plan) {
     return EstimateSite.next(plan.after(Phase.NORMALIZE).rel())
@@ -60,7 +61,10 @@ public record StatementEstimates(Subplans subplans, Consumer<String> remarks, bo
       SampleDesign design = rounds.design();
       // The planner may have found that the statement needs no answer, as under WHERE false.
       boolean needless = site.growsByAnswers() && first.plan().callSites().isEmpty();
-      SampleRates rates = !toRun || needless ? design.rates() : tentative ? rounds.tentativeRates() : rounds.finalRates();
+      SampleRates rates =
+          !toRun || needless
+              ? design.rates()
+              : tentative ? rounds.tentativeRates() : rounds.finalRates();
       remark(site, design, toRun);
       plan = plan.resume(Phase.NORMALIZE, _ -> site.lower(rates, design::rows));
     }

@@ -283,7 +283,8 @@ class EstimatesTest {
   /** A write takes the pilot and the rounds, and a query first tries without them. */
   @ParameterizedTest
   @CsvSource({"0, true", "2, true", "60, false", "97, false", "100, false"})
-  void aFirstTryGivesWhatTheRoundsGiveForTheSameCalls(int percentNull, boolean enough) throws Exception {
+  void aFirstTryGivesWhatTheRoundsGiveForTheSameCalls(int percentNull, boolean enough)
+      throws Exception {
     String query =
         "SELECT count(*), %s FROM (SELECT CASE WHEN id %% 100 >= %d THEN 'text ' || id END AS body FROM tickets) t"
             .formatted(interval(SHARE), percentNull);
