@@ -57,6 +57,17 @@ One trace of 4 million rows, on new JVMs:
 
 The commit came 0.8 s after the last call. Training and the stragglers already overlap, so a faster one of either gains 0.2 s at most. The rest is round trips and cold code. **None of it was changed.**
 
+## The sample of a large table
+On 80 workers at ca3bc56e4, a job on 500 million rows made **no call for 135 s.** The table had 3,781 files and 26 GB. The cluster was 12% busy, and the store 40%.
+
+We first blamed the limit on a sample's workers, but that allows 50 there. The likelier cause is the number of requests. About 150,000 rows are drawn, nearly each from a page of its own, and each page was one request.
+That is 1,100 a second, near what that store has served before. A core of MinIO serves [230 small ranges a second, or 150 of 2 MB](../docs/operate/storage.md).
+
+So a read that needs four or more requests for one part of 2 MB now fetches the part, up to eight parts at a time. That table has about twelve drawn pages in a part, so it would take about 13,000 requests.
+Its homes also keep those parts for the main pass. On 2 billion rows a part has three drawn pages, and about half of the requests would remain.
+
+**This is arithmetic.** `CachedScanTest` counts the requests of one read, but the job was not run again, and its requests were not counted.
+
 ## Options
 | option | verdict |
 |---|---|

@@ -11,11 +11,18 @@ import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
+import dev.lanternfish.store.WatchedStore;
+import dev.lanternfish.tables.io.ByteRange;
 import dev.lanternfish.tables.io.DiskCache;
+import dev.lanternfish.tables.io.Excerpt;
+import dev.lanternfish.tables.io.SharedRanges;
+import io.airlift.slice.Slice;
+import io.airlift.slice.Slices;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
@@ -23,6 +30,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class CachedScanTest {
   @TempDir Path directory;
@@ -77,6 +86,41 @@ class CachedScanTest {
     assertThat(readsOfAScan()).isZero();
     Scan bodies = new Scan(warehouse.table().source(), List.of(1), null);
     assertThat(store.readsOf(() -> warehouse.read(bodies))).isZero();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "1, 3, 100000, 3, false",
+    "1, 4, 100000, 1, true",
+    "1, 9, 16384, 1, false",
+    "3, 12, 100000, 3, true",
+    "10, 5, 100000, 18, false"
+  })
+  void manyScatteredPagesOfAPartComeInOneRequest(
+      int parts, int pagesEach, int stride, int requests, boolean wholeParts) {
+    int partBytes = 2 << 20;
+    byte[] file = new byte[parts * partBytes];
+    new Random(1).nextBytes(file);
+    store.put("tables/file.parquet", file);
+    List<Excerpt> pages = new ArrayList<>();
+    for (int i = 0; i < parts * pagesEach; i++) {
+      var part = new ByteRange((long) (i / pagesEach) * partBytes, partBytes);
+      pages.add(
+          new Excerpt(
+              new ByteRange(part.position() + (1L + i % pagesEach) * stride, 16_384), part));
+    }
+    var ranges = new SharedRanges(new WatchedStore(store), cache);
+    List<Slice> expected =
+        pages.stream()
+            .map(page -> Slices.wrappedBuffer(file, (int) page.range().position(), 16_384))
+            .toList();
+
+    assertThat(
+            store.readsOf(
+                () -> assertThat(ranges.read("tables/file.parquet", pages)).isEqualTo(expected)))
+        .isEqualTo(requests);
+    assertThat(pages.stream().allMatch(page -> cache.has("tables/file.parquet", page.part())))
+        .isEqualTo(wholeParts);
   }
 
   @Test

@@ -3,6 +3,9 @@ package dev.lanternfish.tables.io;
 import static java.util.Objects.requireNonNull;
 import static java.util.stream.Collectors.groupingBy;
 
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Requests;
 import dev.lanternfish.tables.io.SharedRanges.Unit;
@@ -31,6 +34,15 @@ public final class RangeFetch implements AutoCloseable {
   /** A request takes neighbouring parts up to 2 MB, and the checksums' blocks at their ends. */
   private static final int MOST_REQUEST_BYTES = (2 << 20) + (64 << 10);
 
+  /**
+   * A part is fetched whole in place of so many requests for its pages, since a store's work goes
+   * mostly by the request. A sample of a large table makes such reads. See journal/short-queues.md.
+   */
+  private static final int REQUESTS_WORTH_A_PART = 4;
+
+  /** Bounds the heap that one read takes in that way. */
+  private static final int MOST_PARTS_FOR_PAGES = 8;
+
   private static final Counter MISS_BYTES =
       Metrics.counter("lanternfish.data.cache.bytes", "result", "miss");
 
@@ -58,11 +70,20 @@ public final class RangeFetch implements AutoCloseable {
   private void chooseUnits(ByteRange part, List<Excerpt> missing) {
     long bytes = missing.stream().mapToLong(each -> each.range().length()).sum();
     if (bytes >= part.length()
+        || (requestsFor(missing) >= REQUESTS_WORTH_A_PART
+            && wholeParts.size() < MOST_PARTS_FOR_PAGES)
         || node.flights.has(new Unit(key, part))
         || node.cache.isWorthWhole(key, part, bytes)) {
       wholeParts.add(part);
     }
     missing.forEach(each -> units.put(each, wholeParts.contains(part) ? part : each.range()));
+  }
+
+  /** Pages share a request only if they touch. */
+  private static int requestsFor(List<Excerpt> pages) {
+    RangeSet<Long> touching = TreeRangeSet.create();
+    pages.forEach(each -> touching.add(Range.closed(each.range().position(), each.range().end())));
+    return touching.asRanges().size();
   }
 
   public boolean needsStore() {
