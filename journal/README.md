@@ -49,7 +49,7 @@ version is now [measured against the last release](earlier-benchmarks.md).
 | Faults | [slow workers](slow-workers.md), [small queries through faults](small-queries-through-faults.md), [the analysts' waits](analysts-waits.md), [planned restarts](planned-restarts.md), [keeper](keeper.md), [a hold by votes](hold-by-votes.md), [recovery](recovery.md), [jobs](jobs-exactly-once.md), [their history](job-history.md), [durable pieces](durable-pieces.md), [a long night](long-night.md), [memory](operator-memory.md), [stopping functions](stopping-functions.md) |
 | Outside data | [reading files unchanged](reading-files-unchanged.md), [joined CSV files](joined-csv-files.md), [loading once](loading-once.md), [which files a load takes](which-files-load.md), [Iceberg folders and catalogs](iceberg-folders-and-catalogs.md), [whose files](whose-files.md), [commits outside the store](commits-outside-the-store.md), [PostgreSQL](postgresql-catalogs.md), [attachments](attachments.md) |
 | Stored data | [feeding a table](feeding-a-table.md), [row identity](row-identity.md), [one key for random answers](one-key-for-random-answers.md), [automatic merges](automatic-merges.md), [collecting a fed table](collecting-a-fed-table.md), [an idle cluster](an-idle-cluster.md), [commits before reads](commits-before-reads.md), [commits through the leader](commits-through-the-leader.md), [sharing the store](sharing-the-store.md), [commit checks](commit-checks.md), [the store's identity](store-identity.md), [checksums](checksums.md), [garbage collection](garbage-collection.md), [backups](backups.md), [scattered partitions](scattered-partitions.md), [the data cache](data-cache.md), [one home for each byte](one-home-for-each-byte.md), [marked rows](marked-rows.md), [scans and joins](scans-and-joins.md) |
-| Access | [what a job sees](what-a-job-sees.md), [the audit trail](audit-trail.md), [what users learn of each other](what-users-learn-of-each-other.md), [the authoriser and the audit](access.md), [view barriers](view-barriers.md), [calls and errors behind a barrier](behind-a-barrier.md), [whose answers](whose-answers.md), [token logins](token-logins.md), [releasing a column](released-columns.md), [the ways to a table's data](ways-to-a-tables-data.md), [column grants and SET ROLE](column-grants-and-set-role.md) |
+| Access | [what a job sees](what-a-job-sees.md), [the audit trail](audit-trail.md), [what users learn of each other](what-users-learn-of-each-other.md), [the authoriser and the audit](access.md), [view barriers](view-barriers.md), [calls and errors behind a barrier](behind-a-barrier.md), [whose answers](whose-answers.md), [token logins](token-logins.md), [releasing a column](released-columns.md), [row policies and the ways to a table's data](ways-to-a-tables-data.md), [column grants and SET ROLE](column-grants-and-set-role.md) |
 | SQL | [cached results](result-cache.md), [where draws belong](where-draws-belong.md), [page indexes](page-indexes.md), [scan kernels](scan-kernels.md), [decoding wanted rows](decoding-wanted-rows.md), [no AOT cache](warming-up.md), [functions and RETURNING](functions-and-returning.md), [computing once](compute-once.md), [evaluator](evaluator.md), [numerics](numeric-layout.md), [join order](join-ordering.md), [spilling](spilling.md), [sessions](sessions-and-transactions.md), [similarity joins](similarity-join.md), [the vector index](vector-index.md), [the text index](text-index.md), [patterns and JSON](patterns-and-json.md), [exact float sums](exact-float-sums.md), [guards and joins with no key](quadratic-shapes.md), [everyday speed](everyday-speed.md) |
 | Structure | [layers and names](layers-and-names.md), [the planner's phases](planner-phases.md), [why RocksDB stays](why-rocksdb-stays.md) |
 | Operating | [pipelines](pipelines.md), [measuring progress](measuring-progress.md), [changing a secret](rotation.md), [signals](signals.md) |
