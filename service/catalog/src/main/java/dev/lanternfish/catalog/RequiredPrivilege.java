@@ -240,6 +240,35 @@ public sealed interface RequiredPrivilege {
     }
   }
 
+  /**
+   * To go on applying a policy that uses this view or function, which may be replaced by a narrower
+   * one.
+   */
+  record SameDefinition(RelationEntry used) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {
+      Optional<RelationEntry> now =
+          catalog
+              .get(Keyspace.RELATIONS, used.key())
+              .filter(found -> found.oid() == used.oid())
+              .or(
+                  () ->
+                      catalog.list(Keyspace.RELATIONS, used.schema()).stream()
+                          .filter(found -> found.oid() == used.oid())
+                          .findFirst());
+      if (now.isPresent() && !textOf(now.get()).equals(textOf(used))) {
+        throw new SqlException(
+            SqlState.INSUFFICIENT_PRIVILEGE,
+            "permission denied: a policy uses %s %s, which was replaced after this statement's snapshot"
+                .formatted(used.kind(), used.name()));
+      }
+    }
+
+    private static Optional<String> textOf(RelationEntry entry) {
+      return entry.query().map(RelationEntry.View::sql);
+    }
+  }
+
   /** A schema that does not exist needs nothing: naming it fails by itself. */
   record OnSchema(String name, @Nullable Privilege privilege) implements RequiredPrivilege {
     @Override

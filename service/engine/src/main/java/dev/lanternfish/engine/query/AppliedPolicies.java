@@ -4,11 +4,13 @@ import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.AllowedRows;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
+import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.Equality;
@@ -16,7 +18,10 @@ import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.CatalogFunction;
 import dev.lanternfish.sql.RowPolicies;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
+import java.util.ArrayDeque;
 import java.util.Collections;
+import java.util.Deque;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -64,6 +69,38 @@ final class AppliedPolicies {
     Dependency table = stored.dependencies().getFirst();
     return new RowPolicies.Condition(
         stored.sql(), table.written(), table.remaining(), () -> enter.apply(stored));
+  }
+
+  /** What the views and functions in a condition say is part of its policy. */
+  static void requireSameDefinitions(StatementScope scope, RelationEntry.View condition) {
+    Set<RelationEntry> seen = new HashSet<>();
+    Deque<RelationEntry> pending = new ArrayDeque<>(condition.reads(scope.catalog()));
+    while (pending.poll() instanceof RelationEntry used) {
+      if (used.materialized().isEmpty()
+          && used.query().orElse(null) instanceof RelationEntry.View query
+          && seen.add(used)) {
+        scope.require(new RequiredPrivilege.SameDefinition(used));
+        pending.addAll(query.reads(scope.catalog()));
+      }
+    }
+  }
+
+  /**
+   * A job that was handed on keeps its submitter's {@code current_user}, and so would read their
+   * rows.
+   */
+  static void refuseIfHandedOn(StatementScope scope, RelationEntry table) {
+    Principal holder = scope.holder();
+    if (!holder.name().equals(scope.viewer().user())
+        && !holder
+            .allowedRows(
+                Privilege.SELECT, DroppedRelation.lastAccess(scope.caller().definitions(), table))
+            .all()) {
+      throw new SqlException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied for table %s: this job applies the row policies of %s, who submitted it. Submit it again"
+              .formatted(table.name(), scope.viewer().user()));
+    }
   }
 
   /**

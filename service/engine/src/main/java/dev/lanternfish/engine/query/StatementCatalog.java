@@ -140,6 +140,7 @@ public final class StatementCatalog implements BinderCatalog {
           SqlState.INVALID_OBJECT_DEFINITION,
           "infinite recursion detected in policy for relation \"" + table.name() + "\"");
     }
+    AppliedPolicies.requireSameDefinitions(scope, condition);
     var inner = new StatementCatalog(scope, inside, foreignIn(table), true, views, effects);
     inner.text = condition;
     inner.conditions = Stream.concat(conditions.stream(), Stream.of(condition)).toList();
@@ -419,6 +420,9 @@ public final class StatementCatalog implements BinderCatalog {
     }
     if (command != Privilege.INSERT) {
       scope.tracked().hideRows();
+    }
+    if (inside == null || !(inside.body() instanceof RelationEntry.View)) {
+      AppliedPolicies.refuseIfHandedOn(scope, entry);
     }
     return Optional.of(
         AppliedPolicies.of(scope, entry, rows, condition -> enterPolicy(entry, condition)));

@@ -48,7 +48,7 @@ final class TestedPrivileges {
             .map(
                 role ->
                     new RequiredPrivilege.Membership(
-                        role, "read a view as role " + role + " without belonging to it")));
+                        role, "read rows as role " + role + " without belonging to it")));
   }
 
   /** For a view that reads this built-in table, whose rows may follow from its reader's grants. */

@@ -3,6 +3,7 @@ package dev.lanternfish.acceptance.coordinator;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.lanternfish.acceptance.TestCluster;
@@ -259,6 +260,46 @@ class RowPoliciesTest {
     ana.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t");
     keeper.run("ALTER TABLE t ENABLE ROW LEVEL SECURITY");
     assertFails(ana, "TABLE t", DENIED);
+  }
+
+  /** Z5860. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"FUNCTION shows(n int) RETURNS boolean RETURN n < 9", "VIEW top AS SELECT 8 AS n"})
+  void soDoesReplacingWhatAPolicyUses(String replacement) throws Exception {
+    keeper.run(
+        """
+        CREATE VIEW top AS SELECT 100 AS n; GRANT SELECT ON top TO ana;
+        CREATE FUNCTION shows(n int) RETURNS boolean STABLE RETURN n <= (TABLE top);
+        ALTER POLICY by_region ON t USING (shows(id))""");
+    ana.run("BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE c CURSOR FOR TABLE t; FETCH 1 c");
+    keeper.run("ALTER VIEW top RENAME TO highest; ALTER VIEW highest RENAME TO top");
+    ana.run("FETCH 1 c");
+    keeper.run("CREATE OR REPLACE " + replacement);
+    assertFails(ana, "FETCH 1 c", DENIED);
+    ana.run("ROLLBACK");
+    assertThat(count(ana, "t")).isEqualTo(8);
+  }
+
+  /** Z5861. */
+  @Test
+  void aJobThatIsHandedOnDoesNotBringItsSubmittersRows() throws Exception {
+    admin.run(
+        "CREATE USER leaver PASSWORD 'pw'; CREATE USER heir PASSWORD 'pw'; GRANT SELECT ON t TO PUBLIC");
+    keeper.run("ALTER POLICY by_region ON t USING (current_user = 'leaver')");
+    try (Sql leaver = connect("leaver");
+        Sql heir = connect("heir")) {
+      leaver.run(
+          "SET max_model_calls = 0; SUBMIT JOB handed AS CREATE TABLE brought AS SELECT id, ai_summarize(body) FROM t");
+      assertFails(leaver, "WAIT FOR JOB handed", "53400");
+      admin.run("REASSIGN OWNED BY leaver TO heir");
+      assertThatThrownBy(
+              () -> {
+                heir.run("RESET max_model_calls; RESUME JOB handed");
+                heir.run("WAIT FOR JOB handed");
+              })
+          .hasMessageContaining("row policies of leaver");
+    }
   }
 
   @Test
