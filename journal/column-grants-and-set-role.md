@@ -34,6 +34,9 @@ The role is a setting, which gives it `LOCAL`, rollback and reruns. It differs f
 - Only an administrator may act as an administrator's role. Membership in one never gave its powers, so an upgrade would have promoted its members unasked, and a token's group could have done the same.
 - `set_config`, start-up options and `ALTER USER ... SET` cannot choose it (0A000). The first would change the role in the middle of a statement.
 
+An independent tester (a model) found a way round `users_may_share = off`. Under a role, `CREATE TABLE AS` copied the rows that a policy chose by `session_user` into a table of the role, where every member could read them.
+Such a copy now needs all rows of its sources. That also refuses policies that treat all members alike, which was preferred to proving that a condition does not depend on the login.
+
 ## Tests
 `PrivilegeOracleTest` runs seeded grants, changes of columns and roles, and statements on both PostgreSQL and Lanternfish, 250 steps a seed. Its only difference was `REFERENCES`, which Lanternfish lacks.
 `HiddenColumnsTest` compares rows, errors, notices, plans, tokens and the count of requests across three tables that differ only in hidden columns. It found the leak through partitions. `SetRoleTest` covers what follows the login.

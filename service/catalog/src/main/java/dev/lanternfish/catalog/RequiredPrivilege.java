@@ -62,9 +62,14 @@ public sealed interface RequiredPrivilege {
    */
   record Copy(RelationEntry target, List<RequiredPrivilege> reads, List<RequiredPrivilege> own)
       implements RequiredPrivilege {
-    /** Empty if the statement, which has these needs, reads no location or relation. */
+    /**
+     * Empty if the statement, which has these needs, reads no location or relation.
+     *
+     * @param underRole whether it runs after SET ROLE. A policy may then choose rows by {@code
+     *     session_user}, and show the role's other members different ones.
+     */
     public static Optional<RequiredPrivilege> into(
-        RelationEntry target, Collection<RequiredPrivilege> needs) {
+        RelationEntry target, Collection<RequiredPrivilege> needs, boolean underRole) {
       List<RequiredPrivilege> reads =
           needs.stream()
               .filter(
@@ -75,6 +80,7 @@ public sealed interface RequiredPrivilege {
                               && on.privilege() == Privilege.SELECT
                               && on.relation().oid() != target.oid()))
               .flatMap(need -> Stream.concat(Stream.of(need), schemaOf(need).stream()))
+              .map(need -> underRole ? forAllRows(need) : need)
               .toList();
       List<RequiredPrivilege> own =
           needs.stream()

@@ -140,7 +140,7 @@ public record StatementScope(
 
   /** Once the statement is bound, so that all that it reads is known. */
   public void requireCopyInto(RelationEntry target) {
-    RequiredPrivilege.Copy.into(target, tracked.needs())
+    RequiredPrivilege.Copy.into(target, tracked.needs(), !viewer().user().equals(viewer().login()))
         .map(this::forCurrentUser)
         .ifPresent(this::require);
   }

@@ -175,6 +175,26 @@ class SetRoleTest {
   }
 
   @Test
+  void whileSharingIsOffAMemberCannotPassOwnRowsToTheRole() throws Exception {
+    try (Sql pia = member("pia")) {
+      admin.run(
+          """
+          CREATE TABLE pay AS SELECT 'pia' AS who; GRANT SELECT ON pay TO staff;
+          ALTER TABLE pay ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON pay USING (who = session_user)""");
+      admin.run("ALTER SYSTEM SET users_may_share = off");
+      try {
+        awaitRows(pia, "TABLE pay", "pia");
+        assertFails(pia, "CREATE TABLE public.pay_of_all AS TABLE pay", DENIED);
+        pia.run("CREATE TABLE public.notes_of_all AS TABLE notes");
+        pia.run("RESET ROLE");
+        pia.run("CREATE TABLE public.own_pay AS TABLE pay");
+      } finally {
+        admin.run("ALTER SYSTEM SET users_may_share = on");
+      }
+    }
+  }
+
+  @Test
   void theRoleOwnsWhatIsCreatedButNoJob() throws Exception {
     try (Sql hal = member("hal")) {
       hal.run("CREATE SCHEMA staff; CREATE TABLE made AS TABLE notes");
