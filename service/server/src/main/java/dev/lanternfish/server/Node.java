@@ -260,6 +260,7 @@ public final class Node implements AutoCloseable {
   private CompletableFuture<Void> drainWorker() {
     calls.hurry();
     return CompletableFuture.allOf(cluster.drain(), tasks.drain())
+        .thenRun(() -> LOG.info("Its tasks have ended; handing over its calls"))
         .thenCompose(_ -> calls.handedOver());
   }
 

@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
  * @param buckets how many a hashed output is divided into
  * @param readsAhead whether it first reads the input of its calls to the node's disk
  * @param shuffles whether it asks about the pages that it has read in random order
+ * @param replays whether an earlier piece asked about nearly all its rows
  * @param after an assignment on the same node that must have started all its rows before this one
  *     starts any
  * @param limited whether its root is a LIMIT that it shares with other pieces, by allowances
@@ -23,6 +24,7 @@ public record PieceSpec(
     int buckets,
     boolean readsAhead,
     boolean shuffles,
+    boolean replays,
     @Nullable Long after,
     boolean limited) {
 

@@ -52,6 +52,9 @@ final class Lanes<P extends Lanes.Occupant> {
     CALLS_IN_ORDER
   }
 
+  /** The backlog of a replay that has no new calls to make room for. */
+  private static final double ALONE = Double.POSITIVE_INFINITY;
+
   private final Kind kind;
   private final Coverage coverage;
   private final Breadth breadth;
@@ -78,10 +81,9 @@ final class Lanes<P extends Lanes.Occupant> {
       }
     }
     ListMultimap<Peer, P> replaying = lanes(occupants, true);
-    // Stored answers need no quota, so any number of workers can look them up.
-    int width = kind == Kind.CALLS_AHEAD ? nodes.size() : breadth.tasks();
-    for (Peer node : withRoom(nodes, replaying, asking.keySet(), width)) {
-      if (!opener.mayDeal(Line.LOST) || !mayReplay(asking, nodes.size(), now)) {
+    double backlog = replayBacklog(asking, nodes.size());
+    for (Peer node : withRoom(nodes, replaying, asking.keySet(), replayWidth(backlog))) {
+      if (!opener.mayDeal(Line.LOST) || (backlog != ALONE && !pace.tryStart(now, backlog))) {
         return;
       }
       replaying.put(node, opener.open(node, Line.LOST, replaying.get(node)));
@@ -145,15 +147,26 @@ final class Lanes<P extends Lanes.Occupant> {
     return tooFew && coverage.waitingRows(Line.FRESH) > 0 ? Line.FRESH : Line.HALF_ASKED;
   }
 
-  /** A replay is paced for as long as there are new calls to fill the quota with. */
-  private boolean mayReplay(ListMultimap<Peer, P> asking, int workers, long now) {
+  /** The rows to replay for each that can still fill the quota. */
+  private double replayBacklog(ListMultimap<Peer, P> asking, int workers) {
     long lostRows = coverage.waitingRows(Line.LOST);
     long undealtRows = coverage.waitingRows() - lostRows;
     if (kind != Kind.CALLS_AHEAD
         || (undealtRows == 0 && 2 * asking.keySet().size() < Math.min(breadth.first(), workers))) {
-      return true;
+      return ALONE;
     }
-    long newRows = undealtRows + asking.values().stream().mapToLong(Occupant::rows).sum() / 2;
-    return pace.tryStart(now, (double) lostRows / newRows);
+    long askingRows = asking.values().stream().mapToLong(Occupant::rows).sum();
+    return lostRows / (undealtRows + askingRows / 2.0);
+  }
+
+  /**
+   * Owners look calls up in turn, so if they cannot keep the pace, each replay that piles up delays
+   * the new calls. Without those, any number of workers may replay.
+   */
+  private int replayWidth(double backlog) {
+    if (backlog == ALONE) {
+      return kind == Kind.CALLS_AHEAD ? Integer.MAX_VALUE : breadth.tasks();
+    }
+    return backlog > 1 ? breadth.first() : breadth.first() / 2;
   }
 }

@@ -231,6 +231,7 @@ final class PieceStage {
             input.buckets,
             readsAhead,
             line == Coverage.Line.HALF_ASKED && input.shape.ignoresOrder(input.fragment),
+            line == Coverage.Line.LOST && kind() == Lanes.Kind.CALLS_AHEAD,
             lane.isEmpty() ? null : lane.getLast().placement.id,
             limited != null);
     boolean alone =

@@ -1,5 +1,8 @@
 package dev.lanternfish.scheduler.task;
 
+import dev.lanternfish.scheduler.protocol.PieceSpec;
+import java.util.concurrent.TimeUnit;
+import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -52,6 +55,8 @@ import org.jspecify.annotations.Nullable;
 
 /** One fragment running on this node. However it ends, all that it holds is freed at once. */
 final class Task {
+  private static final Duration HURRY_EVERY = Duration.ofSeconds(3);
+
   private final TaskSpec spec;
   private final TaskSite site;
   private final TaskContext context;
@@ -231,6 +236,24 @@ final class Task {
     if (drivers != null) {
       drivers.start(pool);
     }
+    if (spec.piece() instanceof PieceSpec own && own.replays()) {
+      readAhead().ifPresent(rows -> rows.exhausted().thenRun(this::hurryLater));
+    }
+  }
+
+  /**
+   * A replay has few calls to make, and would wait a minute for the slowest. Another fault in that
+   * time would have all of it done again.
+   */
+  private void hurryLater() {
+    CompletableFuture.delayedExecutor(HURRY_EVERY.toMillis(), TimeUnit.MILLISECONDS)
+        .execute(
+            () -> {
+              if (!done.isDone()) {
+                callers.forEach(ModelCaller::hurry);
+                hurryLater();
+              }
+            });
   }
 
   /** Completes once the readers have all its rows or want no more. Cancelling it stops the task. */

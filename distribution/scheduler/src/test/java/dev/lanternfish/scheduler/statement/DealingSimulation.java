@@ -34,7 +34,6 @@ final class DealingSimulation {
   static final double QUOTA = REQUESTS_PER_SECOND / 0.7 / TICKS_PER_SECOND;
   private static final double TASK_ASKS = 800;
   private static final double TASK_REPLAYS = 2_500;
-  private static final double OWNERS_REPLAY = 50_000;
 
   private static final int READING_TICKS = 10;
   private static final int SLOWEST_ANSWER_TICKS = 600;
@@ -132,6 +131,9 @@ final class DealingSimulation {
   private double askedRows;
   int now;
 
+  /** The stored answers that all owners can look up in a tick. */
+  double ownersReplay = 50_000;
+
   /**
    * @param doublings how often the first run has widened its lanes, as one does on slow workers
    * @param tellsLinesApart false sends the units of every lost piece to one line
@@ -208,7 +210,7 @@ final class DealingSimulation {
     List<Open> running = new ArrayList<>(open.stream().filter(Open::hasTurn).toList());
     double lookUps =
         running.stream().mapToDouble(piece -> piece.pace() * piece.storedShare()).sum();
-    double owners = Math.min(1, OWNERS_REPLAY / Math.max(1, lookUps));
+    double owners = Math.min(1, ownersReplay / Math.max(1, lookUps));
     ToDoubleFunction<Open> pace = piece -> piece.pace() * (piece.storedShare() > 0 ? owners : 1);
     ToDoubleFunction<Open> wanted = piece -> pace.applyAsDouble(piece) * (1 - piece.storedShare());
     // The quota is shared evenly among those that want more than their share.
@@ -243,6 +245,10 @@ final class DealingSimulation {
             new Piece("", read, 0, List.of(), List.of(), List.of(), 0, 0, Map.of(), false));
       }
     }
+  }
+
+  long replaysUnderWay() {
+    return open.stream().filter(piece -> piece.line == Line.LOST && piece.hasTurn()).count();
   }
 
   boolean isDone() {

@@ -33,6 +33,15 @@ class LanesTest {
   }
 
   @Test
+  void replaysDoNotPileUpAtOwnersThatCannotKeepThePace() {
+    var job = badNight(1, true);
+    job.ownersReplay = 5_000;
+    job.takeOver();
+    job.run(60);
+    assertThat(job.replaysUnderWay()).isBetween(1L, 15L);
+  }
+
+  @Test
   void withOneLineForAllLostPiecesItCostsFarMore() {
     var job = badNight(3, false);
     job.takeOver();

@@ -1,5 +1,6 @@
 package dev.lanternfish.scheduler.statement;
 
+import java.util.concurrent.ConcurrentHashMap;
 import static dev.lanternfish.scheduler.statement.LastReportsTest.stub;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -93,6 +94,11 @@ class LostPiecesTest {
   /** The first texts of the pieces that were opened since this was set. Each names its file. */
   private volatile Queue<String> begun = new ConcurrentLinkedQueue<>();
 
+  private final Set<String> hurried = ConcurrentHashMap.newKeySet();
+
+  /** The texts of the files whose pieces get every answer but their first. */
+  private volatile Set<String> straggling = Set.of();
+
   private volatile List<String> links = List.of();
   private DistributedPlan plan;
 
@@ -148,6 +154,16 @@ class LostPiecesTest {
     outcomes.lose(((TestNode) open.getFirst()).rpc.self());
     eventually().until(() -> begun.size() >= 2);
     assertThat(begun).containsExactlyInAnyOrderElementsOf(earlier);
+  }
+
+  @Test
+  void onlyAReplayHasItsStragglersHedged() {
+    stallInSecondFile();
+    List<String> earlier = List.copyOf(begun);
+    straggling = Set.copyOf(earlier);
+    outcomes.lose(((TestNode) open.getFirst()).rpc.self());
+    eventually().until(() -> !hurried.isEmpty() && begun.size() >= 5);
+    assertThat(hurried).containsExactly(earlier.getFirst());
   }
 
   @Test
@@ -246,6 +262,7 @@ class LostPiecesTest {
   /** Answers at once while answers are left, and then never. */
   private final class Caller implements ModelCaller {
     private final Queue<String> firstTexts = begun;
+    private volatile String first = "";
     private final AtomicLong asked = new AtomicLong();
     private final AtomicLong unsent = new AtomicLong();
 
@@ -254,10 +271,12 @@ class LostPiecesTest {
       return new CallPages<>() {
         @Override
         public OpenCall add(R row, List<Object> arguments, RowKey key) {
-          if (asked.getAndIncrement() == 0) {
-            firstTexts.add(((Slice) arguments.getFirst()).toStringUtf8());
+          boolean isFirst = asked.getAndIncrement() == 0;
+          if (isFirst) {
+            first = ((Slice) arguments.getFirst()).toStringUtf8();
+            firstTexts.add(first);
           }
-          if (answersLeft.decrementAndGet() >= 0) {
+          if (straggling.contains(first) ? !isFirst : answersLeft.decrementAndGet() >= 0) {
             listener.answered(List.of(row), List.of(ANSWER));
           } else {
             unsent.incrementAndGet();
@@ -286,6 +305,11 @@ class LostPiecesTest {
     @Override
     public long paidAnswers(CallSite site) {
       return 0;
+    }
+
+    @Override
+    public void hurry() {
+      hurried.add(first);
     }
 
     @Override

@@ -39,6 +39,9 @@ public interface ModelCaller extends AutoCloseable {
   /** How many of a site's answers so far came from a request that the ask itself caused. */
   long paidAnswers(CallSite site);
 
+  /** Has the stragglers among its open asks hedged, even while the statement has more to send. */
+  default void hurry() {}
+
   /** Withdraws every call that is still open. */
   @Override
   void close();

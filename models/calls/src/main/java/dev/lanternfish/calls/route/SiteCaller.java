@@ -461,6 +461,10 @@ final class SiteCaller implements Lane.Client {
     }
   }
 
+  void hedgeAll() {
+    lanes.values().forEach(Lane::hedgeAll);
+  }
+
   /** The task has failed. */
   void close() {
     endStall();

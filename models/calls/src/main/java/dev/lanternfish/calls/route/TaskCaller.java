@@ -74,6 +74,11 @@ final class TaskCaller implements ModelCaller, SiteCaller.Task {
   }
 
   @Override
+  public void hurry() {
+    services.loop().execute(() -> sites.values().forEach(SiteCaller::hedgeAll));
+  }
+
+  @Override
   public void close() {
     services
         .loop()
