@@ -82,6 +82,10 @@ public final class CallService implements ModelCalls, AutoCloseable {
 
   private static final Duration TRIM_PERIOD = Duration.ofSeconds(2);
   private static final Duration OPEN_REQUESTS_LIMIT = Duration.ofSeconds(5);
+
+  /** A home that its coordinator has given up is never asked to hand over. */
+  private static final Duration HOMES_LIMIT = Duration.ofSeconds(5);
+
   private static final Duration IDLE_CHECK_PERIOD = Duration.ofMillis(50);
 
   /** Attachments that have been read take at most one part in so many of the heap. */
@@ -295,9 +299,12 @@ public final class CallService implements ModelCalls, AutoCloseable {
     }
     var answered = new CompletableFuture<Void>();
     loop.execute(() -> completeIfIdle(answered));
-    return answered
-        .completeOnTimeout(null, OPEN_REQUESTS_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
-        .thenCompose(_ -> requireNonNull(homes).handedOver());
+    return within(OPEN_REQUESTS_LIMIT, answered)
+        .thenCompose(_ -> within(HOMES_LIMIT, requireNonNull(homes).handedOver()));
+  }
+
+  private static CompletableFuture<Void> within(Duration limit, CompletableFuture<Void> step) {
+    return step.completeOnTimeout(null, limit.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void completeIfIdle(CompletableFuture<Void> done) {

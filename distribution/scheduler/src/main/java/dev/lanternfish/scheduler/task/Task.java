@@ -1,8 +1,5 @@
 package dev.lanternfish.scheduler.task;
 
-import dev.lanternfish.scheduler.protocol.PieceSpec;
-import java.util.concurrent.TimeUnit;
-import java.time.Duration;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Iterables;
@@ -39,9 +36,11 @@ import dev.lanternfish.scheduler.exchange.RemoteInlet;
 import dev.lanternfish.scheduler.exchange.RemoteOutlet;
 import dev.lanternfish.scheduler.protocol.Assignment;
 import dev.lanternfish.scheduler.protocol.Funnel;
+import dev.lanternfish.scheduler.protocol.PieceSpec;
 import dev.lanternfish.scheduler.protocol.Report;
 import dev.lanternfish.scheduler.protocol.TaskMethods;
 import dev.lanternfish.scheduler.protocol.TaskSpec;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -49,6 +48,7 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,5 @@
 package dev.lanternfish.scheduler.statement;
 
-import java.util.concurrent.ConcurrentHashMap;
 import static dev.lanternfish.scheduler.statement.LastReportsTest.stub;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -68,6 +67,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.awaitility.core.ConditionFactory;
