@@ -262,10 +262,11 @@ class RowPoliciesTest {
     assertFails(ana, "TABLE t", DENIED);
   }
 
-  /** Z5860. */
+  /** Z5860 and Z5867. */
   @ParameterizedTest
   @ValueSource(
-      strings = {"FUNCTION shows(n int) RETURNS boolean RETURN n < 9", "VIEW top AS SELECT 8 AS n"})
+      strings = {"CREATE OR REPLACE FUNCTION shows(n int) RETURNS boolean RETURN n < 9",
+"DROP FUNCTION shows CASCADE; CREATE FUNCTION shows(n int) RETURNS boolean RETURN n < 9; CREATE POLICY by_region ON t USING (shows(id))", "CREATE OR REPLACE VIEW top AS SELECT 8 AS n"})
   void soDoesReplacingWhatAPolicyUses(String replacement) throws Exception {
     keeper.run(
         """
@@ -275,7 +276,7 @@ class RowPoliciesTest {
     ana.run("BEGIN ISOLATION LEVEL REPEATABLE READ; DECLARE c CURSOR FOR TABLE t; FETCH 1 c");
     keeper.run("ALTER VIEW top RENAME TO highest; ALTER VIEW highest RENAME TO top");
     ana.run("FETCH 1 c");
-    keeper.run("CREATE OR REPLACE " + replacement);
+    keeper.run(replacement);
     assertFails(ana, "FETCH 1 c", DENIED);
     ana.run("ROLLBACK");
     assertThat(count(ana, "t")).isEqualTo(8);
