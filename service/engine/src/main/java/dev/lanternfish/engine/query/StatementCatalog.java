@@ -53,32 +53,7 @@ import org.jspecify.annotations.Nullable;
 public final class StatementCatalog implements BinderCatalog {
   private final StatementScope scope;
 
-  /** The view or function whose text is being bound, if any. */
-  private final @Nullable RelationEntry inside;
-
-  /**
-   * The outermost view or function on the way here that is neither the user's nor an
-   * administrator's.
-   */
-  private final @Nullable RelationEntry foreign;
-
-  /** Whether the way here leads through a view that is not the user's own. */
-  private final boolean inOthersView;
-
-  /** The plain views on the way here. */
-  private final List<RelationEntry> views;
-
-  /**
-   * The stored text being bound, if any: that of {@link #inside}, or a policy's condition in it.
-   */
-  private RelationEntry.@Nullable View text;
-
-  /** The policies' conditions on the way here. */
-  private List<RelationEntry.View> conditions = List.of();
-
-  /** Whether this is the body of a function such as {@code has_table_privilege}. */
-  private boolean testsPrivilege;
-
+  private final BindingPlace place;
   private final BindingEffects effects;
   private final Set<Dependency> used = new LinkedHashSet<>();
   private final Map<List<Object>, Integer> fileCalls = new LinkedHashMap<>();
@@ -89,70 +64,27 @@ public final class StatementCatalog implements BinderCatalog {
   }
 
   StatementCatalog(StatementScope scope, BindingEffects effects) {
-    this(scope, scope.refreshing().orElse(null), null, false, List.of(), effects);
+    this(scope, BindingPlace.start(scope.refreshing()), effects);
   }
 
-  private StatementCatalog(
-      StatementScope scope,
-      @Nullable RelationEntry inside,
-      @Nullable RelationEntry foreign,
-      boolean inOthersView,
-      List<RelationEntry> views,
-      BindingEffects effects) {
-    this.views = views;
+  private StatementCatalog(StatementScope scope, BindingPlace place, BindingEffects effects) {
     this.scope = scope;
+    this.place = place;
     this.effects = effects;
-    this.inside = inside;
-    this.text = inside == null ? null : inside.query().orElse(null);
-    this.foreign = foreign;
-    this.inOthersView = inOthersView;
   }
 
   public StatementCatalog enter(RelationEntry entry) {
-    boolean othersView =
-        entry.routine().isEmpty() && !entry.access().owner().equals(scope.viewer().user());
-    var inner =
-        new StatementCatalog(
-            scope,
-            entry,
-            foreignIn(entry),
-            inOthersView || othersView,
-            entry.body() instanceof RelationEntry.View
-                ? Stream.concat(views.stream(), Stream.of(entry)).toList()
-                : views,
-            effects);
-    inner.conditions = conditions;
-    return inner;
+    return new StatementCatalog(scope, place.enter(entry, scope.viewer()), effects);
   }
 
-  private @Nullable RelationEntry foreignIn(RelationEntry entry) {
-    Principal user = scope.viewer().principal();
-    boolean trusted =
-        isAdministrator(entry.access().owner())
-            || (!user.administrator() && user.owns(entry.access()));
-    return foreign != null || trusted ? foreign : entry;
-  }
-
-  /** A condition has its own names, and the privileges of the place that reads its table. */
   private BinderCatalog enterPolicy(RelationEntry table, RelationEntry.View condition) {
-    if (conditions.contains(condition)) {
-      throw new SqlException(
-          SqlState.INVALID_OBJECT_DEFINITION,
-          "infinite recursion detected in policy for relation \"" + table.name() + "\"");
-    }
     AppliedPolicies.requireSameDefinitions(scope, condition);
-    var inner = new StatementCatalog(scope, inside, foreignIn(table), true, views, effects);
-    inner.text = condition;
-    inner.conditions = Stream.concat(conditions.stream(), Stream.of(condition)).toList();
-    return inner;
+    return new StatementCatalog(scope, place.enterPolicy(table, condition, scope.viewer()), effects);
   }
 
   /** Binds a new condition for a table's policy. */
-  public static RelationEntry.View definePolicy(
-      StatementScope scope, RelationEntry table, String sql) {
-    var catalog = new StatementCatalog(scope);
-    var condition = new RelationEntry.View(sql, List.of(), List.of(), List.of());
-    catalog.conditions = List.of(condition);
+  public static RelationEntry.View definePolicy(StatementScope scope, RelationEntry table, String sql) {
+    var catalog = new StatementCatalog(scope, BindingPlace.inNewPolicy(sql), new BindingEffects());
     var settled = new Queries(scope).binder(catalog).settlePolicy(table.qualifiedName(), sql);
     return new RelationEntry.View(
         settled.sql(), List.of(), List.of(), catalog.dependencies(settled.columnsUsed()));
@@ -174,7 +106,7 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public Optional<Relation> relation(QualifiedName name) {
-    if (text instanceof RelationEntry.View view) {
+    if (place.text() instanceof RelationEntry.View view) {
       return view.dependencies().stream()
           .filter(dependency -> dependency.written().equals(name))
           .findFirst()
@@ -379,14 +311,14 @@ public final class StatementCatalog implements BinderCatalog {
 
   /** A built-in table shows what the current user may see, whichever view it is in. */
   private void readBuiltIn(QualifiedName name) {
-    if (foreign != null) {
+    if (place.foreign() instanceof RelationEntry foreign) {
       effects.showToForeign(foreign, name);
     }
     if (scope.principal().administrator()) {
       scope.require(scope.forCurrentUser(SystemCatalog.SIGHT_OF_ALL));
-    } else if (inOthersView) {
+    } else if (place.inOthersView()) {
       new TestedPrivileges(scope).requireGroups();
-      if (!testsPrivilege) {
+      if (!place.testsPrivilege()) {
         new TestedPrivileges(scope).requireShownBy(name);
       }
     }
@@ -399,13 +331,7 @@ public final class StatementCatalog implements BinderCatalog {
 
   /** The policies are those of whoever {@link #require} asks for the privilege. */
   private AllowedRows allowedRows(RelationEntry table, Privilege command) {
-    if (!table.access().rowSecurity().enabled()) {
-      return AllowedRows.ALL;
-    }
-    Viewer viewer = scope.viewer();
-    String role =
-        inside == null || inside.routine().isPresent() ? viewer.user() : inside.access().owner();
-    return viewer.principalOf(role).allowedRows(command, table.access());
+    return place.allowedRows(table, command, scope::viewer);
   }
 
   @Override
@@ -421,7 +347,7 @@ public final class StatementCatalog implements BinderCatalog {
     if (command != Privilege.INSERT) {
       scope.tracked().hideRows();
     }
-    if (inside == null || !(inside.body() instanceof RelationEntry.View)) {
+    if (place.lender().filter(view -> view.materialized().isEmpty()).isEmpty()) {
       AppliedPolicies.refuseIfHandedOn(scope, entry);
     }
     return Optional.of(
@@ -440,11 +366,7 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public Optional<CatalogFunction> shortcut(String name, List<Term> arguments) {
-    boolean inPolicy =
-        !conditions.isEmpty()
-            && (conditions.getLast().equals(text)
-                || (inside != null && inside.routine().isPresent()));
-    return inPolicy ? AppliedPolicies.membershipTest(scope, name, arguments) : Optional.empty();
+    return place.isInPolicy() ? AppliedPolicies.membershipTest(scope, name, arguments) : Optional.empty();
   }
 
   @Override
@@ -489,7 +411,7 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public List<UserFunction> userFunctions(QualifiedName name) {
-    if (text instanceof RelationEntry.View view) {
+    if (place.text() instanceof RelationEntry.View view) {
       return view.dependencies().stream()
           .filter(on -> FunctionName.plain(on.written()).equals(name))
           .flatMap(
@@ -509,7 +431,7 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public CallMeaning recordedMeaning(QualifiedName function) {
-    if (text == null) {
+    if (place.text() == null) {
       CallMeaning meaning = scope.caller().meanings().ofCall(function);
       return meaning == CallMeaning.UNDECIDED && !scope.names().mayHaveNamesake(function)
           ? CallMeaning.BUILT_IN
@@ -541,7 +463,7 @@ public final class StatementCatalog implements BinderCatalog {
   @Override
   public boolean mayOutrank(UserFunction later, UserFunction earlier) {
     String owner = entry(later.signature()).access().owner();
-    return text != null
+    return place.text() != null
         || Objects.equals(later.signature().schema(), earlier.signature().schema())
         || owner.equals(entry(earlier.signature()).access().owner())
         || owner.equals(scope.viewer().user())
@@ -550,21 +472,18 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public BinderCatalog insideCatalogFunction(String name) {
-    if (inOthersView) {
+    if (place.inOthersView()) {
       new TestedPrivileges(scope).requireTestedBy(name);
     }
     if (!SystemCatalog.testsPrivilege(name)) {
       return this;
     }
-    var test = new StatementCatalog(scope, inside, null, inOthersView, views, effects);
-    test.text = text;
-    test.testsPrivilege = true;
-    return test;
+    return new StatementCatalog(scope, place.enterPrivilegeTest(), effects);
   }
 
   @Override
   public BinderCatalog insideFunction(UserFunction function) {
-    if (text == null) {
+    if (place.text() == null) {
       scope.names().call(function.written(), function.signature());
       used.add(Dependency.on(function.written(), function.signature(), List.of()));
     }
@@ -602,10 +521,8 @@ public final class StatementCatalog implements BinderCatalog {
    */
   private void require(RequiredPrivilege need) {
     scope.require(
-        inside == null || inside.routine().isPresent()
-            ? scope.forCurrentUser(need)
-            : new RequiredPrivilege.InView(handedOn(inside), need));
-    StaleViews.refuse(scope, views, need);
+        place.lender().orElse(null) instanceof RelationEntry view ? new RequiredPrivilege.InView(handedOn(view), need) : scope.forCurrentUser(need));
+    StaleViews.refuse(scope, place.views(), need);
   }
 
   /**
@@ -624,7 +541,7 @@ public final class StatementCatalog implements BinderCatalog {
    */
   @Override
   public Model model(@Nullable String name, Model.Kind kind) {
-    if (!conditions.isEmpty()) {
+    if (!place.conditions().isEmpty()) {
       throw AppliedPolicies.refusalOfModel();
     }
     CatalogView definitions = scope.caller().definitions();
@@ -695,8 +612,7 @@ public final class StatementCatalog implements BinderCatalog {
     var name = new QualifiedName("", "read_" + format + " " + number);
     // A function may be given any path.
     Optional<RelationEntry.View> view =
-        Optional.ofNullable(inside)
-            .filter(entry -> entry.routine().isEmpty())
+        place.lender()
             .flatMap(RelationEntry::query);
     Optional<Dependency> seen =
         view.flatMap(
@@ -710,8 +626,7 @@ public final class StatementCatalog implements BinderCatalog {
     if (kept.isPresent()) {
       kept.get().requireSameRowsIn(source);
     }
-    if (inside == null
-        ? scope.caller().predatesFolderColumns()
+    if (place.inside() == null ? scope.caller().predatesFolderColumns()
         : view.filter(RelationEntry.View::recordsNoFiles).isPresent()) {
       source = FileSources.withoutFolderColumns(source);
     }
@@ -741,7 +656,7 @@ public final class StatementCatalog implements BinderCatalog {
         scope.system().function(name, argumentCount, scope, effects::mayAct);
     function.ifPresent(found -> effects.call(name, found));
     return function.map(
-        found -> inOthersView ? TestedPrivileges.watching(name, found, scope) : found);
+        found -> place.inOthersView() ? TestedPrivileges.watching(name, found, scope) : found);
   }
 
   private RelationEntry entry(QualifiedName name) {
