@@ -254,10 +254,14 @@ public sealed interface RequiredPrivilege {
     @Override
     public void check(CatalogView catalog, Principal user) {
       // A policy that was created again with the same text uses whatever has that name now.
-Optional<RelationEntry> namesake = catalog.get(Keyspace.RELATIONS, used.key());
-Stream<RelationEntry> renamed = namesake.filter(found -> found.oid() == used.oid()).isPresent() ? Stream.empty()
-    : catalog.list(Keyspace.RELATIONS, used.schema()).stream().filter(found -> found.oid() == used.oid());
-if (Stream.concat(namesake.stream(), renamed).anyMatch(now -> !textOf(now).equals(textOf(used)))) {
+      Optional<RelationEntry> namesake = catalog.get(Keyspace.RELATIONS, used.key());
+      Stream<RelationEntry> renamed =
+          namesake.filter(found -> found.oid() == used.oid()).isPresent()
+              ? Stream.empty()
+              : catalog.list(Keyspace.RELATIONS, used.schema()).stream()
+                  .filter(found -> found.oid() == used.oid());
+      if (Stream.concat(namesake.stream(), renamed)
+          .anyMatch(now -> !textOf(now).equals(textOf(used)))) {
         throw new SqlException(
             SqlState.INSUFFICIENT_PRIVILEGE,
             "permission denied: a policy uses %s %s, which was replaced after this statement's snapshot"

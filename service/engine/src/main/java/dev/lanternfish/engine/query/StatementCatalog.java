@@ -10,7 +10,6 @@ import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.LocationEntry;
 import dev.lanternfish.catalog.ModelEntry;
 import dev.lanternfish.catalog.PastPrivileges;
-import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.core.SqlException;
@@ -46,7 +45,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The catalog as the binder sees it, for a statement or for a view or function in it. */
@@ -79,11 +77,13 @@ public final class StatementCatalog implements BinderCatalog {
 
   private BinderCatalog enterPolicy(RelationEntry table, RelationEntry.View condition) {
     AppliedPolicies.requireSameDefinitions(scope, condition);
-    return new StatementCatalog(scope, place.enterPolicy(table, condition, scope.viewer()), effects);
+    return new StatementCatalog(
+        scope, place.enterPolicy(table, condition, scope.viewer()), effects);
   }
 
   /** Binds a new condition for a table's policy. */
-  public static RelationEntry.View definePolicy(StatementScope scope, RelationEntry table, String sql) {
+  public static RelationEntry.View definePolicy(
+      StatementScope scope, RelationEntry table, String sql) {
     var catalog = new StatementCatalog(scope, BindingPlace.inNewPolicy(sql), new BindingEffects());
     var settled = new Queries(scope).binder(catalog).settlePolicy(table.qualifiedName(), sql);
     return new RelationEntry.View(
@@ -366,7 +366,9 @@ public final class StatementCatalog implements BinderCatalog {
 
   @Override
   public Optional<CatalogFunction> shortcut(String name, List<Term> arguments) {
-    return place.isInPolicy() ? AppliedPolicies.membershipTest(scope, name, arguments) : Optional.empty();
+    return place.isInPolicy()
+        ? AppliedPolicies.membershipTest(scope, name, arguments)
+        : Optional.empty();
   }
 
   @Override
@@ -521,7 +523,9 @@ public final class StatementCatalog implements BinderCatalog {
    */
   private void require(RequiredPrivilege need) {
     scope.require(
-        place.lender().orElse(null) instanceof RelationEntry view ? new RequiredPrivilege.InView(handedOn(view), need) : scope.forCurrentUser(need));
+        place.lender().orElse(null) instanceof RelationEntry view
+            ? new RequiredPrivilege.InView(handedOn(view), need)
+            : scope.forCurrentUser(need));
     StaleViews.refuse(scope, place.views(), need);
   }
 
@@ -611,9 +615,7 @@ public final class StatementCatalog implements BinderCatalog {
     int number = fileCalls.computeIfAbsent(call, _ -> fileCalls.size());
     var name = new QualifiedName("", "read_" + format + " " + number);
     // A function may be given any path.
-    Optional<RelationEntry.View> view =
-        place.lender()
-            .flatMap(RelationEntry::query);
+    Optional<RelationEntry.View> view = place.lender().flatMap(RelationEntry::query);
     Optional<Dependency> seen =
         view.flatMap(
             its -> its.dependencies().stream().filter(on -> on.target().equals(name)).findFirst());
@@ -626,7 +628,8 @@ public final class StatementCatalog implements BinderCatalog {
     if (kept.isPresent()) {
       kept.get().requireSameRowsIn(source);
     }
-    if (place.inside() == null ? scope.caller().predatesFolderColumns()
+    if (place.inside() == null
+        ? scope.caller().predatesFolderColumns()
         : view.filter(RelationEntry.View::recordsNoFiles).isPresent()) {
       source = FileSources.withoutFolderColumns(source);
     }

@@ -175,6 +175,7 @@ class HiddenRowsTest {
           .putAll(Setting.DEFAULT_TRANSACTION_ISOLATION, "repeatable read", "read uncommitted")
           .putAll(Setting.DEFAULT_TRANSACTION_READ_ONLY, "on")
           .putAll(Setting.REPORT_TIME, "on")
+          .putAll(Setting.RESULT_CACHE, "on", "off")
           .build();
 
   @AutoClose

@@ -265,8 +265,11 @@ class RowPoliciesTest {
   /** Z5860 and Z5867. */
   @ParameterizedTest
   @ValueSource(
-      strings = {"CREATE OR REPLACE FUNCTION shows(n int) RETURNS boolean RETURN n < 9",
-"DROP FUNCTION shows CASCADE; CREATE FUNCTION shows(n int) RETURNS boolean RETURN n < 9; CREATE POLICY by_region ON t USING (shows(id))", "CREATE OR REPLACE VIEW top AS SELECT 8 AS n"})
+      strings = {
+        "CREATE OR REPLACE FUNCTION shows(n int) RETURNS boolean RETURN n < 9",
+        "DROP FUNCTION shows CASCADE; CREATE FUNCTION shows(n int) RETURNS boolean RETURN n < 9; CREATE POLICY by_region ON t USING (shows(id))",
+        "CREATE OR REPLACE VIEW top AS SELECT 8 AS n"
+      })
   void soDoesReplacingWhatAPolicyUses(String replacement) throws Exception {
     keeper.run(
         """
