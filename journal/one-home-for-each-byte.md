@@ -34,7 +34,7 @@ Serving costs a look-up about 2 to 9 ms, for its round trips to the home.
 | The schema in the task | 47,000 GETs of metadata in the cluster | 337 by workers, for their writers | a night on 80 workers, one run each |
 
 The aim for 24 workers was 1.2, and it was not measured on idle cores. With 24 JVMs on 8 overloaded cores, homes were often silent for over a second, and 160 reads went round them.
-Nor was the whole workload compared between 4 and 24 workers on equal terms.
+[Later runs](../docs/internals/storage-benchmarks.md#requests-to-the-store) compare the whole workload on equal terms, but their cores were overloaded too.
 
 Joining alone was not measured. Before it, four scans at once on a single worker read 3.7 times one scan's bytes.
 
