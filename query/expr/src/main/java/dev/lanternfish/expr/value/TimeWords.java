@@ -22,7 +22,8 @@ public final class TimeWords {
 
   /** Whether the text of a time, or of an array of times, has one of those words. */
   public static boolean occurIn(String text) {
-    return WORDS.matcher(text).find();
+    // An array's text may have a backslash before any letter.
+    return WORDS.matcher(text.replace("\\", "")).find();
   }
 
   public static void note(StatementContext context) {

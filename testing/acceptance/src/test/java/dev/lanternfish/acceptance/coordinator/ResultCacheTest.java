@@ -115,6 +115,7 @@ class ResultCacheTest {
         "TABLE clock",
         "SELECT id FROM t WHERE day < 'today'",
         "SELECT '{yesterday}'::date[]",
+        "SELECT '{to\\day}'::date[]",
         "SELECT word::date FROM t",
         "SELECT ('to' || 'day')::date",
         "SELECT session_user",
