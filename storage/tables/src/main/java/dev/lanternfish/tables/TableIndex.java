@@ -79,6 +79,7 @@ public record TableIndex(
   public TableName table(CatalogSnapshot catalog) {
     return TableEntry.all(catalog).stream()
         .filter(table -> table.folder().equals(folder))
+        .filter(table -> !table.name().schema().equals(TableName.SCRATCH_SCHEMA))
         .findFirst()
         .orElseThrow()
         .name();

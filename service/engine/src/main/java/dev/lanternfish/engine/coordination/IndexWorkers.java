@@ -19,13 +19,17 @@ public record IndexWorkers(WorkerCalls workers) {
       new Method<>("tables.index", IndexTask.class, Boolean.class, Duration.ofMinutes(30));
 
   /**
-   * A task holds up to a fourth of this, so all of a worker's hold at most a fourth of its heap.
+   * A task holds up to a fourth of this, so a worker's tasks hold about a fourth of its heap.
    */
   private static final long HEAP_PER_TASK = 400 << 20;
 
+  /** Such files have a turn of their own, so that they do not wait for a large table's build. */
+  private static final long SMALL_FILE_BYTES = 1 << 20;
+
   public static void serve(Rpc rpc, Storage storage) {
     Runtime node = Runtime.getRuntime();
-    var turns =
+    var smallTurn = new Semaphore(1, true);
+    var largeTurns =
         new Semaphore(
             Math.clamp(node.maxMemory() / HEAP_PER_TASK, 1, node.availableProcessors()), true);
     // Busy virtual threads would hold up the other requests.
@@ -33,6 +37,7 @@ public record IndexWorkers(WorkerCalls workers) {
     rpc.handleBlocking(
         INDEX,
         (_, task) -> {
+          Semaphore turns = task.file().length() < SMALL_FILE_BYTES ? smallTurn : largeTurns;
           turns.acquireUninterruptibly();
           try {
             return CompletableFuture.supplyAsync(

@@ -26,9 +26,6 @@ import org.jspecify.annotations.Nullable;
  * their files can be read until the transaction ends.
  */
 public final class ScratchTables implements AutoCloseable {
-  /** No schema can have this name. */
-  private static final String SCHEMA = "";
-
   private record KeptFile(long rows, String description) {}
 
   private interface Maker {
@@ -66,7 +63,7 @@ public final class ScratchTables implements AutoCloseable {
   }
 
   public Table create(String name, List<Column> columns) {
-    return maker.make(staged, new TableName(SCHEMA, name), TableColumn.of(columns));
+    return maker.make(staged, new TableName(TableName.SCRATCH_SCHEMA, name), TableColumn.of(columns));
   }
 
   /** A table with a column for each value. */

@@ -81,10 +81,31 @@ public final class PostingsFiles {
   /**
    * @param texts all of the data file's rows in order, with the text as their only column
    */
-  @SuppressWarnings("ThreadPriorityCheck")
   public void write(String root, String dataFile, Language language, PageSource texts) {
     String key = DerivedFiles.companion(root, dataFile);
     try (var file = new DerivedFiles.Output(store, key)) {
+      byte[] directory;
+      try {
+        directory = writeSegments(file, language, texts);
+      } catch (Unusable _) {
+        // A file without segments is always scanned, and is not built again.
+        directory = new byte[0];
+      }
+      Extent listed = Extent.write(file, directory);
+      file.write(
+          ByteBuffer.allocate(TRAILER_BYTES - Integer.BYTES)
+              .putLong(listed.position())
+              .putInt(listed.length())
+              .putInt(listed.rawLength())
+              .putInt(seal(key, listed.rawLength(), listed.checksum()))
+              .array());
+      file.finish();
+    }
+  }
+
+  /** Returns their directory. */
+  @SuppressWarnings("ThreadPriorityCheck")
+  private byte[] writeSegments(DerivedFiles.Output file, Language language, PageSource texts) {
       var directory = new Encoder();
       SegmentWriter segment = null;
       for (SourcePage page = texts.next(); page != null; page = texts.next()) {
@@ -103,16 +124,7 @@ public final class PostingsFiles {
       if (segment != null) {
         segment.finish(file, directory);
       }
-      Extent listed = Extent.write(file, directory.toBytes());
-      file.write(
-          ByteBuffer.allocate(TRAILER_BYTES - Integer.BYTES)
-              .putLong(listed.position())
-              .putInt(listed.length())
-              .putInt(listed.rawLength())
-              .putInt(seal(key, listed.rawLength(), listed.checksum()))
-              .array());
-      file.finish();
-    }
+    return directory.toBytes();
   }
 
   /**
@@ -128,7 +140,7 @@ public final class PostingsFiles {
     try {
       String key = DerivedFiles.companion(root, dataFile);
       Opened file = cached(new Key(key, ""), Opened.class, () -> open(key), Opened::bytes);
-      return Optional.of(question.apply(new FileSearch(file.segments)));
+      return file.segments.isEmpty() ? Optional.empty() : Optional.of(question.apply(new FileSearch(file.segments)));
     } catch (Unusable _) {
       return Optional.empty();
     }

@@ -19,6 +19,9 @@ final class SegmentWriter {
   /** What a map's entry, a word and an empty list of postings take. */
   private static final int WORD_BYTES = 300;
 
+  /** One text may add this much, which is about 200,000 distinct words. */
+  private static final long MOST_TEXT_BYTES = 64 << 20;
+
   private static final int BLOCK_BYTES = 32 << 10;
 
   /** Shorter postings lie in the dictionary, so that a rare word costs one request. */
@@ -38,7 +41,9 @@ final class SegmentWriter {
     stemmer = language.newStemmer();
   }
 
+  /** Throws {@link Unusable} for a text that is too large to index. */
   void add(@Nullable String text) {
+    long mostBytes = retainedBytes + MOST_TEXT_BYTES;
     retainedBytes += 2 * Integer.BYTES;
     if (text == null) {
       lengths.add(Lengths.NULL);
@@ -54,6 +59,9 @@ final class SegmentWriter {
       }
       int grown = postings.add(lengths.size(), words.count());
       retainedBytes += grown;
+      if (retainedBytes > mostBytes) {
+        throw new Unusable();
+      }
     }
     lengths.add(words.count());
   }

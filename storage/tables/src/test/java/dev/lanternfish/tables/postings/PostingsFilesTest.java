@@ -182,6 +182,14 @@ class PostingsFilesTest {
   }
 
   @Test
+  void aTextTooLargeToIndexLeavesItsFileToAScan() {
+    String huge = IntStream.range(0, 300_000).mapToObj(Integer::toString).collect(joining(" "));
+    write(Arrays.asList("small", huge), Language.SIMPLE, 1);
+    assertThat(find("small")).isEmpty();
+    assertThat(store.stat(KEY)).isPresent();
+  }
+
+  @Test
   void aPrefixOfTooManyWordsIsLeftToAScan() {
     write(
         IntStream.range(0, 200_000).<@Nullable String>mapToObj(row -> "order" + row).toList(),

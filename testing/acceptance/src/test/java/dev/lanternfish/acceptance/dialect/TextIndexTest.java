@@ -216,6 +216,17 @@ class TextIndexTest {
   }
 
   @Test
+  void aChangeMayChooseItsRowsByScore() throws Exception {
+    sql.run(
+        """
+        CREATE TABLE u AS SELECT * FROM (VALUES (1, 'card'), (2, 'fee')) v (id, body);
+        CREATE INDEX ON u USING text (body);
+        UPDATE u SET id = 3 WHERE id IN (SELECT id FROM u WHERE search_score(body, 'card') > 0);
+        DELETE FROM u WHERE search_score(body, 'fee') > 0""");
+    assertThat(sql.rows("TABLE u")).containsExactly(List.of("3", "card"));
+  }
+
+  @Test
   void aViewsReaderSearchesButGetsNoScore() throws Exception {
     try (Sql reader = connectAsReader()) {
       String search = "SELECT count(*) FROM odd WHERE search(body, 'k7 OR k8', 'english')";
