@@ -2,6 +2,11 @@
 
 **Problem.** A search by keywords read all the text, with no stems and no ranking. `ILIKE` took 9.5 s of CPU on 10 million tickets.
 
+## How it works
+
+A data file's index is one [derived file](../docs/internals/indexes.md). It has a segment for each 64 MB that its build held: a sorted dictionary in blocks of 32 KB, each word's rows and positions, and each text's length.
+Every part is compressed and has a checksum, and nodes cache the parts in a tenth of their heap. For a score, the coordinator first counts the query's words in every file's dictionary, and has the other files scanned.
+
 ## Lucene's segments, or our postings
 
 Either way an index is one file beside each data file, so that it needs no commit and is collected and erased with its rows. Both use Lucene's tokenizer and Snowball's stemmer.
@@ -36,3 +41,30 @@ The price is about 1,000 lines.
 | A prefix in `english` | Stems that start with it, or equal its own stem | With only its stem as the prefix, `any*` would miss `anyone` |
 
 A prefix's words are merged into one list, which is cached. If a query's prefixes would list more than 2 MB in a segment, that file is scanned.
+
+## Measurements
+
+`bench words` ran one coordinator and one worker of 6 GB on MinIO, through JDBC, with the result cache off. Tickets average 250 bytes. Their words follow each other as in two public sets of support messages (BANKING77 and MultiDoGO).
+All runs were on eight cores that other work shared, with a load of 40 to 140 on the machine's 32, so the times are upper bounds and single runs. CPU time includes the JIT compiler's.
+
+| Medians | 2 million | PostgreSQL 17, 2 million | 10 million |
+|---|--:|--:|--:|
+| Build | 11.8 s, and 38.5 s beside a compilation | 117 s | 73 s |
+| Its CPU time | 77 s, 99 s | | 304 s |
+| Size, of the raw text | 34.1% | | 33.8% |
+| A rare word, `LIMIT 100` | 135, 107 ms | 1 ms | 443 ms |
+| A rare phrase | 64, 53 ms | 10 ms | 269 ms |
+| The best 20 | 127, 119 ms | 332 ms | 160 ms |
+| `ILIKE` for a rare word | 659, 1,425 ms | | 1,536 ms |
+| The first query after all nodes restart | 2.0, 2.5 s | | 3.4 s |
+| A feed's commit, without and with the index | 92 and 118 ms; 291 and 168 ms | | 81 and 73 ms |
+
+PostgreSQL's build is a stored `tsvector` and its GIN index. It ranks by `ts_rank`, and drops stop words, which spares it the longest lists. DuckDB's extension was not at hand, so it was not timed.
+
+**What stands in the way.** A warm search spends over half of its worker's time in decompressing the table's pages, one for each row that it returns. The look-up itself takes 0.05 ms for a file.
+So ranking reads a split's best rows in rounds of 1, 2, 4 and so on. That cut the rows read for the best 20 from 160 to about 45, on eight files, and a cold query's requests from 476 to 186. Only the second run on 2 million has this change.
+Smaller pages for indexed columns were not tried.
+
+**Two billion tickets, extrapolated** from the run on 10 million: 170 GB of index, and 17 hours of one such core to build it. At most 32 files are built at once, so that is over half an hour on any cluster.
+At 128 MB a file there are about 1,400 files, and every search looks into each. That is some 10,000 requests when cold, and for a score the coordinator makes as many again.
+Warm, the best 20 for common words would take about 15 s of CPU, or half a second on 32 cores, if the workers' caches hold those words' lists. One dictionary for many files would be the next step.
