@@ -38,7 +38,7 @@ The price is about 1,000 lines.
 | Is the text searched again? | No. The scan adds a column that says that the index chose the row | A count of a common word would cost as much as a scan |
 | Whose statistics make a score? | The whole table's live rows, counted for each statement | Counts for each file would make a score depend on merges |
 | The score of a NULL text | 0 | NULL sorts first under `DESC`, so the best 20 would be NULLs |
-| A prefix in `english` | Stems that start with it, or equal its own stem | With only its stem as the prefix, `any*` would miss `anyone` |
+| A prefix in `english` | It is compared with words and with stems. A word is also indexed as written if one of its prefixes would miss its stem | With stems alone, `runni*` missed `running`, as an independent tester (a model) found. Indexing every word twice would nearly double the size |
 
 A prefix's words are merged into one list, which is cached. If a query's prefixes would list more than 2 MB in a segment, that file is scanned.
 

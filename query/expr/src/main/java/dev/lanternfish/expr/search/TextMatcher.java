@@ -51,15 +51,16 @@ public final class TextMatcher {
     }
     for (words.start(text); words.next(); ) {
       if (termsByInitial.get(words.initial()) instanceof IntList possible) {
-        note(stemmer.apply(words.word()), possible);
+        note(words.word(), possible);
       }
     }
   }
 
-  private void note(String stem, IntList possible) {
+  private void note(String word, IntList possible) {
+    String stem = stemmer.apply(word);
     for (int i = 0; i < possible.size(); i++) {
       Term term = query.terms().get(possible.getInt(i));
-      if (term.covers(stem)) {
+      if (term.covers(word, stem)) {
         CancellationCheck.spend(2 * Integer.BYTES);
         positions[possible.getInt(i)].add(words.count());
       }

@@ -17,10 +17,14 @@ import org.jspecify.annotations.Nullable;
 public record TextQuery(Language language, List<Term> terms, List<List<Phrase>> clauses) {
   public static final int MOST_TERMS = 1000;
 
-  /** It stands for the words that have this stem, and for those whose stem has this prefix. */
+  /**
+   * It stands for the words that have this stem, or that start with this prefix, or whose stem
+   * does.
+   */
   public record Term(String stem, @Nullable String prefix) {
-    public boolean covers(String other) {
-      return other.equals(stem) || (prefix != null && other.startsWith(prefix));
+    public boolean covers(String word, String stemOfWord) {
+      return stemOfWord.equals(stem)
+          || (prefix != null && (word.startsWith(prefix) || stemOfWord.startsWith(prefix)));
     }
   }
 

@@ -45,6 +45,9 @@ class TextMatcherTest {
           My e-mail             | e-mail              | true  | true
           Mail me an e          | e-mail              | false | false
           Anyone there?         | any*                | true  | true
+          Still running         | runni*              | true  | true
+          A good run            | runni*              | false | false
+          A notification        | notifi*             | true  | true
           So happy              | happy*              | true  | true
           The bank’s fault      | bank's              | true  | true
           The bank’s fault      | bank                | false | true

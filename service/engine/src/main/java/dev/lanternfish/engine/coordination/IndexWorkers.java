@@ -18,9 +18,7 @@ public record IndexWorkers(WorkerCalls workers) {
   private static final Method<IndexTask, Boolean> INDEX =
       new Method<>("tables.index", IndexTask.class, Boolean.class, Duration.ofMinutes(30));
 
-  /**
-   * A task holds up to a fourth of this, so a worker's tasks hold about a fourth of its heap.
-   */
+  /** A task holds up to a fourth of this, so a worker's tasks hold about a fourth of its heap. */
   private static final long HEAP_PER_TASK = 400 << 20;
 
   /** Such files have a turn of their own, so that they do not wait for a large table's build. */

@@ -63,7 +63,8 @@ public final class ScratchTables implements AutoCloseable {
   }
 
   public Table create(String name, List<Column> columns) {
-    return maker.make(staged, new TableName(TableName.SCRATCH_SCHEMA, name), TableColumn.of(columns));
+    return maker.make(
+        staged, new TableName(TableName.SCRATCH_SCHEMA, name), TableColumn.of(columns));
   }
 
   /** A table with a column for each value. */

@@ -106,24 +106,24 @@ public final class PostingsFiles {
   /** Returns their directory. */
   @SuppressWarnings("ThreadPriorityCheck")
   private byte[] writeSegments(DerivedFiles.Output file, Language language, PageSource texts) {
-      var directory = new Encoder();
-      SegmentWriter segment = null;
-      for (SourcePage page = texts.next(); page != null; page = texts.next()) {
-        Block column = page.getBlock(0);
-        for (int row = 0; row < column.getPositionCount(); row++) {
-          segment = segment == null ? new SegmentWriter(language) : segment;
-          segment.add((String) Values.read(SqlType.TEXT, column, row));
-          if (segment.retainedBytes() >= segmentBytes) {
-            segment.finish(file, directory);
-            segment = null;
-          }
+    var directory = new Encoder();
+    SegmentWriter segment = null;
+    for (SourcePage page = texts.next(); page != null; page = texts.next()) {
+      Block column = page.getBlock(0);
+      for (int row = 0; row < column.getPositionCount(); row++) {
+        segment = segment == null ? new SegmentWriter(language) : segment;
+        segment.add((String) Values.read(SqlType.TEXT, column, row));
+        if (segment.retainedBytes() >= segmentBytes) {
+          segment.finish(file, directory);
+          segment = null;
         }
-        // In a merge, other requests share this virtual thread's carrier, and come first.
-        Thread.yield();
       }
-      if (segment != null) {
-        segment.finish(file, directory);
-      }
+      // In a merge, other requests share this virtual thread's carrier, and come first.
+      Thread.yield();
+    }
+    if (segment != null) {
+      segment.finish(file, directory);
+    }
     return directory.toBytes();
   }
 
@@ -140,7 +140,9 @@ public final class PostingsFiles {
     try {
       String key = DerivedFiles.companion(root, dataFile);
       Opened file = cached(new Key(key, ""), Opened.class, () -> open(key), Opened::bytes);
-      return file.segments.isEmpty() ? Optional.empty() : Optional.of(question.apply(new FileSearch(file.segments)));
+      return file.segments.isEmpty()
+          ? Optional.empty()
+          : Optional.of(question.apply(new FileSearch(file.segments)));
     } catch (Unusable _) {
       return Optional.empty();
     }

@@ -22,6 +22,9 @@ final class Segment {
   static final int INLINE = 0;
   static final int APART = 1;
 
+  /** Starts the terms that are no stems, and that only prefixes look for. No word starts so. */
+  static final String AS_WRITTEN = " ";
+
   /** The prefixes of one query may list so many bytes of dictionary and postings, or it scans. */
   private static final int PREFIX_BYTES = 2 << 20;
 
@@ -131,6 +134,7 @@ final class Segment {
   /** Makes the words that a prefix stands for into one term. */
   private Postings merge(String stem, String prefix, long mostBytes) {
     List<Postings> all = withPrefix(prefix.getBytes(UTF_8), mostBytes);
+    all.addAll(withPrefix((AS_WRITTEN + prefix).getBytes(UTF_8), mostBytes));
     if (!stem.startsWith(prefix)) {
       all.add(find(stem));
     }
@@ -153,10 +157,13 @@ final class Segment {
     }
     places.unstableSort(null);
     var merged = new PostingsWriter();
-    places.forEach(
-        place -> {
-          var _ = merged.add((int) (place >>> Integer.SIZE), (int) place);
-        });
+    for (int i = 0; i < places.size(); i++) {
+      long place = places.getLong(i);
+      // A word may have been found both by its stem and as written.
+      if (i == 0 || place != places.getLong(i - 1)) {
+        var _ = merged.add((int) (place >>> Integer.SIZE), (int) place);
+      }
+    }
     return merged.finish();
   }
 

@@ -27,12 +27,15 @@ final class SegmentWriter {
   /** Shorter postings lie in the dictionary, so that a rare word costs one request. */
   private static final int INLINE_BYTES = 8 << 10;
 
+  /** The postings that a word adds to. */
+  private record Form(PostingsWriter ofStem, @Nullable PostingsWriter asWritten) {}
+
   private final Words words = new Words();
   private final UnaryOperator<String> stemmer;
-  private final Map<String, PostingsWriter> byStem = new HashMap<>();
+  private final Map<String, PostingsWriter> byTerm = new HashMap<>();
 
   /** Each form of a word is stemmed once. */
-  private final Map<String, PostingsWriter> byWord = new HashMap<>();
+  private final Map<String, Form> byWord = new HashMap<>();
 
   private final IntArrayList lengths = new IntArrayList();
   private long retainedBytes;
@@ -51,19 +54,45 @@ final class SegmentWriter {
     }
     for (words.start(text); words.next(); ) {
       String word = words.word();
-      PostingsWriter postings = byWord.get(word);
-      if (postings == null) {
-        postings = byStem.computeIfAbsent(stemmer.apply(word), _ -> new PostingsWriter());
-        byWord.put(word, postings);
-        retainedBytes += WORD_BYTES + 6L * word.length();
+      Form form = byWord.get(word);
+      if (form == null) {
+        form = newForm(word);
+        byWord.put(word, form);
       }
-      int grown = postings.add(lengths.size(), words.count());
-      retainedBytes += grown;
+      retainedBytes += form.ofStem.add(lengths.size(), words.count());
+      if (form.asWritten != null) {
+        retainedBytes += form.asWritten.add(lengths.size(), words.count());
+      }
       if (retainedBytes > mostBytes) {
         throw new Unusable();
       }
     }
     lengths.add(words.count());
+  }
+
+  private Form newForm(String word) {
+    String stem = stemmer.apply(word);
+    boolean asWritten = hasPrefixBeyond(word, stem);
+    retainedBytes += (asWritten ? 2 : 1) * (WORD_BYTES + 6L * word.length());
+    return new Form(postings(stem), asWritten ? postings(Segment.AS_WRITTEN + word) : null);
+  }
+
+  private PostingsWriter postings(String term) {
+    return byTerm.computeIfAbsent(term, _ -> new PostingsWriter());
+  }
+
+  /** Whether a prefix of the word would not find its stem, as "runni" would not find "run". */
+  private boolean hasPrefixBeyond(String word, String stem) {
+    for (int length = word.length() - 1; length > 0; length--) {
+      String prefix = word.substring(0, length);
+      if (stem.startsWith(prefix)) {
+        return false;
+      }
+      if (!stemmer.apply(prefix).equals(stem)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   long retainedBytes() {
@@ -79,8 +108,8 @@ final class SegmentWriter {
 
     byWord.clear();
     List<Map.Entry<byte[], PostingsWriter>> terms = new ArrayList<>();
-    byStem.forEach((stem, postings) -> terms.add(Map.entry(stem.getBytes(UTF_8), postings)));
-    byStem.clear();
+    byTerm.forEach((term, postings) -> terms.add(Map.entry(term.getBytes(UTF_8), postings)));
+    byTerm.clear();
     terms.sort(Map.Entry.comparingByKey(Arrays::compareUnsigned));
     var blocks = new Encoder();
     for (int next = 0; next < terms.size(); ) {

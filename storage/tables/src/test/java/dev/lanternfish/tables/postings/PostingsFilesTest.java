@@ -77,7 +77,9 @@ class PostingsFilesTest {
             () ->
                 List.of("", "", "", "-", "OR ", "OR -").get(random.nextInt(6))
                     + (random.nextInt(3) == 0 ? '"' + words(1 + random.nextInt(3)) + '"' : word())
-                    + (random.nextInt(6) == 0 ? "*" : ""))
+                    + (random.nextInt(4) == 0
+                        ? List.of("*", "i*", "in*").get(random.nextInt(3))
+                        : ""))
         .limit(random.nextInt(5))
         .collect(joining(" "));
   }
@@ -187,6 +189,25 @@ class PostingsFilesTest {
     write(Arrays.asList("small", huge), Language.SIMPLE, 1);
     assertThat(find("small")).isEmpty();
     assertThat(store.stat(KEY)).isPresent();
+  }
+
+  @Test
+  void eachPrefixFindsItsWordWhateverTheStem() {
+    List<String> words = List.of("running", "run", "notifications", "notify", "happiness", "dying");
+    write(new ArrayList<>(words), Language.ENGLISH, Long.MAX_VALUE);
+    var files = new PostingsFiles(store);
+    for (String word : words) {
+      for (int length = 1; length <= word.length(); length++) {
+        TextQuery query = TextQuery.parse(word.substring(0, length) + "*", "english");
+        assertThat(
+                files
+                    .ask(ROOT, "data", search -> search.matches(query, 0, words.size()))
+                    .orElseThrow()
+                    .toArray())
+            .as(query.toString())
+            .contains(words.indexOf(word));
+      }
+    }
   }
 
   @Test
