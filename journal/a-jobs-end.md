@@ -67,13 +67,20 @@ A night at full size had five faults that each ended every open piece, and then 
 Twelve owners were reading stored answers page by page, and no owner had a queue, so hardly any new call was being asked.
 
 By reading, no fresh row was left. Each such fault moved all 32 open pieces to the line of lost units, though half of them had only read ahead. It also let the stage double its lanes, since a replay waits for no quota, and each lane holds two pieces.
-No counter confirms that. A piece that has only read ahead now stays fresh, and lanes are not added during a replay.
+[A later run confirmed that, and the dealing was changed](durable-pieces.md#when-faults-come-faster-than-pieces-end).
 
 ## A deadline
 The job with a deadline of 300 s ended 306 s after its client began. Its entry dated from second 14, so by its own count it was on time. A deadline now counts from the statement's arrival.
 
 Its batches were 94% answered at second 110. It waited for the three stalled ones until about 245, and its last pass then took 60 s, with a slow worker in it.
-Waiting that long could save at most 3% of the live price. So once four fifths are answered, a job now keeps time for a second pass.
+Waiting that long could save at most 3% of the live price. So a job keeps time for a second pass.
+
+At first it did so once four fifths were answered. A pass is reckoned at twice the listing's time, so after a listing of 35 s the job gave up at that very moment, on batches that were about to end.
+By reading, that is why [the price rose](where-the-time-goes.md#the-changes-after-the-night-at-full-size-on-one-machine) from 52.7% to as much as 55.1%. The time is now kept only from 92%, or from 80% if no batch has ended for twice the median batch's time.
+In `BatchPatienceTest`, with 2 of 40 batches stalled, none of 800 jobs pays over 55%. With once the median's time, at least two paid 58.8%.
+
+The listing's time also included the passes that lost workers had made it repeat, and now leaves them out. That may explain one night's 69%, whose logs were not kept; it has no test.
+The next night at that size, before either change, lost no worker while it listed, and took 254 s at 53.7%.
 
 ## Listings that stop a coordinator
 On a table of 75,000 files, every call of the cluster stopped for 12 s as 300 scans began. A later takeover took 12 s to plan. Each coordinator's virtual threads had all of its cores, and the leader wrote no ledger for 8 s.

@@ -75,7 +75,18 @@ It always drained for its full 25 s. Its piece waited for the one call in a hund
 After 2 s, such a worker now marks its open calls as urgent. In `StoppingAskerTest` its 1,000 calls then end within 8 s, for at most 30 hedges, and otherwise do not.
 
 **That did not end the long drain.** In the one run on real processes, a job asked about 600,000 rows at 2,000 requests/s, on four workers of which one had been left out as slow. A worker still took 25.3 s to stop, and a piece of it was open to the end.
-The job had sent 349 hedges by then. What that piece waited for was not traced, and no rolling restart was measured.
+The job had sent 349 hedges by then.
+
+**The piece was still asking.** One went on for 18 s after its input had been cut off. By reading, up to two pages of 8,192 rows lay beyond that point, and it was to be thrown away in any case. Such a piece is now given back at once. Owners await the requests that they have sent for it.
+
+| `bench night --faults ROLLING_RESTART`, with 6 workers at 5,000 requests/s | ca3bc56e4 | eb1f4416 |
+|---|---|---|
+| Seconds for each worker to stop | 5, 11, 12, 25, 25, 23 | 3, 13, 12, 11, 1, 25 |
+| Seconds until an unfinished piece was given back | Up to 25 | Under 1 |
+| Quota lost in the whole restart; p99 | 84 s; 12.6 s | 125 s; 15.7 s |
+
+Each is one run on eight overloaded cores, where half of the quota went unused before any restart, and the second had the heavier load. So the last row says nothing about the targets.
+The second run's 25 s had no piece open. By reading, it waited to hand over a home that had been given up, and that wait now has a limit of 5 s.
 
 ## What stands in the way
 - **Every statement reads the catalog from the store,** behind the feed's writes. Any process may write the log, so not even the leader can answer from memory.

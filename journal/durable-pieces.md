@@ -125,6 +125,68 @@ It was one piece on the coordinator. A sampling stage before the sort, as Spark 
 every 8,192nd key with its record, and the coordinator cuts the merged samples into ranges. The samples also say which rows of each run a range must read. Ties are broken by run and position, so
 `ORDER BY status` is shared out too.
 
+## When faults come faster than pieces end
+
+In two nights [at the target's size](where-the-time-goes.md#the-first-night-at-the-targets-size), a takeover kept 6.8 of about 22 million finished rows, and then 12.1 of 27 million. In the second night, a further takeover 94 s later
+found only five more pieces durable, and the quota stayed between a quarter and 60% for 130 s.
+
+**Why so little is durable.** A piece must get through all of this without the loss of any owner, since each is a home of outcomes. The figures are by arithmetic:
+
+| Seconds | For |
+|---|---|
+| 25 to 125 | Asking: 133,000 rows at a 16th to an 80th of the quota |
+| Up to 75 | Its last calls, at an owner that is behind. One had 154,000 queued |
+| Up to 60 | Its slowest answer. A replay sends the open requests again, and one in a hundred of those is slow in turn |
+| Up to 10 | The next save |
+
+Those nights had a fault every 40 to 90 s.
+
+**Why the quota idled.** The log noted only how far units had been dealt. Each fault dealt a new set of pieces, so soon no unit was fresh, and the lost ones were redone in order, with the fully answered ones first.
+`bench job --submit --bad-night --takeover-at 150 --workers 10 --worker-memory 1g --rows 3000000 --quota 9000 --seed 5` shows both at ca3bc56e4. Its takeover kept 0.36 of about 1.8 million rows, with all 24 units dealt.
+On the cluster the owners looked up only about 200,000 stored answers a second, by the time that the replay took.
+
+### What was built
+Units wait in three lines: fresh, half asked and lost. The log notes them in the record that it already wrote every 5 s, so there are no more requests or files.
+
+`DealingSimulation` runs the real dealing on modelled workers at the target's size. The table has the mean of eight seeds, each with five lost workers and then a takeover. Its floor is 1.2 s, for reading.
+It leaves out the takeover's own time and owners that are behind, and lets owners look up 500,000 answers a second. "Lanes" is how far the first run had widened.
+
+| Seconds of quota lost in the 30 s after the takeover | 15 lanes | 30 | 60 | 80 | Rows durable, at 30 lanes |
+|---|---|---|---|---|---|
+| One line for every lost piece, as in the first night | 2.4 | 8.8 | 13.5 | 15.5 | 47% |
+| Half-asked units first, sharing the lanes equally with fresh ones | 2.7 | 3.0 | 3.8 | 3.6 | 72% |
+| The same in twice the usual lanes | 1.3 | 1.3 | 1.4 | 1.8 | 70% |
+| **The same, with a half-asked piece's pages in random order** | 1.2 | 1.2 | 1.2 | 1.3 | 71% |
+| Random order and twice the lanes, with no fresh pieces beside | 2.9 | 2.6 | 1.2 | 1.2 | 73% |
+
+Three later changes have tests, and no measurement of their own:
+
+- Lanes grow only by the time in which they work on new calls. A cold start or a stall used to double them every 2 s, for good.
+- Beside new calls, at most half as many workers replay, or as many if the replay would outlast them. Owners look calls up in turn.
+- Once a replay has started all its rows, its open calls go to the head of their queues and are hedged. That costs at most one request for each straggler that the fault met.
+
+**On one machine no gain in time was shown.** These are single runs of the command above, on eight cores that other work shared unevenly. The limit is 233.6 s, and every row was right.
+
+| | ca3bc56e4 | Three lines | And random order, a narrow replay and hedges |
+|---|---|---|---|
+| Time | 266.6 s | 268.8 s | 274.8 s |
+| Paid again | 0.57% | 0.52% | 0.58% |
+| At the takeover: million rows kept; fresh | 0.36; 0 | 0.38; 0.24 | 0.47; 0.36 |
+| Quota lost around the takeover | 2.5 s | 4.9 s, with 2.9 s of planning | 2.7 s |
+| Requests in the lowest second after each of the last four kills | 379, 348, 0, 177 | 135, 1,512, 2,766, 1,850 | 2,545, 2,853, 3,529, 1,594 |
+
+The stops have gone, but there the replay takes the cores that the new calls need, so the same work is only spread out.
+
+### What lost
+| Option | Why |
+|---|---|
+| A lane for each line | The quota was full, but each fault added a set of half-asked pieces, so all slowed down. At 30 lanes no row was durable after four faults. It was never committed |
+| Smaller pieces | More files, and the minute for stragglers stays |
+| Hedging every piece's stragglers | 1% of the quota and the bill, all night |
+| Pieces that outlive a lost home, by offering their unsaved outcomes again | It would make a lost worker cost seconds of work, though not a takeover. Not built: running tasks would have to change epochs |
+
+**So a fault still repeats a minute or two of look-ups.** They no longer come before the new calls.
+
 ## Still open
 
 A LIMIT that stops calls through an aggregate, a window, a union or a gate still streams: its state spans rows, so pieces would have to be cut between groups. A window with no partition, and a recursion, are one piece.
