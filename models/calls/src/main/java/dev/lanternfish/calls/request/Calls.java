@@ -30,6 +30,13 @@ final class Calls {
     }
   }
 
+  /** The call takes on the age of the head, by which gateways judge the queue. */
+  void putFirst(Call call) {
+    call.queuedAt = queued.getFirst().queuedAt;
+    Chain.release(call);
+    queued.addFirst(call);
+  }
+
   boolean holds(Call call) {
     return chainOf(call.state) instanceof Chain<Call> chain && chain.holds(call);
   }

@@ -294,8 +294,12 @@ public final class SiteQueue {
     stragglers.due.remove(call);
   }
 
+  /** A job's queue can be a minute long at an owner that is behind, so there the call goes first. */
   public void hurry(Call call) {
     stragglers.hurry(call);
+    if (call.state == Call.State.QUEUED && account.statement().workload().job()) {
+      placeOf(call).putFirst(call);
+    }
   }
 
   /**

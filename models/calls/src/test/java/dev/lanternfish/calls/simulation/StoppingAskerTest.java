@@ -25,4 +25,21 @@ class StoppingAskerTest extends Simulated {
     assertThat(answers.isDone()).isEqualTo(stops);
     assertThat(job.stats().hedges()).isLessThanOrEqualTo(stops ? 30 : 0);
   }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void itsCallsPassALongQueue(boolean stops) {
+    gateway.tailShare = 0;
+    Run job = world.job(rows("row", 40_000));
+    job.window = 30_000;
+    job.start();
+    world.time.run(3);
+    World.Node asker = world.workers.getFirst();
+    var answers = job.askOn(asker, rows("piece", 200));
+    if (stops) {
+      asker.path.router.hurry();
+    }
+    world.time.run(6);
+    assertThat(answers.isDone()).isEqualTo(stops);
+  }
 }
