@@ -127,7 +127,7 @@ every 8,192nd key with its record, and the coordinator cuts the merged samples i
 
 ## When faults come faster than pieces end
 
-In two nights [at the target's size](where-the-time-goes.md#the-first-night-at-the-targets-size), a takeover kept 6.8 of about 22 million finished rows, and then 12.1 of 27 million. In the second night, a further takeover 94 s later
+In two nights [at the target's size](where-the-time-goes.md#the-first-night-at-the-targets-size-at-ea855421), a takeover kept 6.8 of about 22 million finished rows, and then 12.1 of 27 million. In the second night, a further takeover 94 s later
 found only five more pieces durable, and the quota stayed between a quarter and 60% for 130 s.
 
 **Why so little is durable.** A piece must get through all of this without the loss of any owner, since each is a home of outcomes. The figures are by arithmetic:

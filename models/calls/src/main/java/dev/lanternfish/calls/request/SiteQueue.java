@@ -294,7 +294,9 @@ public final class SiteQueue {
     stragglers.due.remove(call);
   }
 
-  /** A job's queue can be a minute long at an owner that is behind, so there the call goes first. */
+  /**
+   * A job's queue can be a minute long at an owner that is behind, so there the call goes first.
+   */
   public void hurry(Call call) {
     stragglers.hurry(call);
     if (call.state == Call.State.QUEUED && account.statement().workload().job()) {
