@@ -18,10 +18,7 @@ import dev.lanternfish.sql.BinderCatalog;
 import dev.lanternfish.sql.CatalogFunction;
 import dev.lanternfish.sql.RowPolicies;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
-import java.util.ArrayDeque;
 import java.util.Collections;
-import java.util.Deque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -73,16 +70,8 @@ final class AppliedPolicies {
 
   /** What the views and functions in a condition say is part of its policy. */
   static void requireSameDefinitions(StatementScope scope, RelationEntry.View condition) {
-    Set<RelationEntry> seen = new HashSet<>();
-    Deque<RelationEntry> pending = new ArrayDeque<>(condition.reads(scope.catalog()));
-    while (pending.poll() instanceof RelationEntry used) {
-      if (used.materialized().isEmpty()
-          && used.query().orElse(null) instanceof RelationEntry.View query
-          && seen.add(used)) {
-        scope.require(new RequiredPrivilege.SameDefinition(used));
-        pending.addAll(query.reads(scope.catalog()));
-      }
-    }
+    StaleViews.definitionsIn(scope.catalog(), condition.reads(scope.catalog()))
+        .forEach(used -> scope.require(new RequiredPrivilege.SameDefinition(used)));
   }
 
   /**

@@ -2,14 +2,20 @@ package dev.lanternfish.engine.query;
 
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.tables.ConflictException;
+import java.util.ArrayDeque;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -31,12 +37,48 @@ final class StaleViews {
         || need.isMet(caller.definitions(), scope.holder())) {
       return;
     }
-    List<RelationEntry> newest = caller.definitions().list(Keyspace.RELATIONS);
+    requireUnchanged(scope, views);
+  }
+
+  /**
+   * A view may have been narrowed before it was granted, so a grant that is newer than the snapshot
+   * opens only the view as it is now.
+   *
+   * @param held the need as the statement's role must meet it
+   */
+  static void refuseIfGrantedSince(
+      StatementScope scope, RequiredPrivilege need, RequiredPrivilege held) {
+    CatalogView snapshot = scope.catalog();
+    if (need instanceof RequiredPrivilege.OnRelation on
+        && on.relation().body() instanceof RelationEntry.View
+        && !scope.caller().keepsWhatItReads()
+        && !held.isMet(snapshot, Principal.evenIfDropped(snapshot, scope.role()))) {
+      requireUnchanged(scope, definitionsIn(snapshot, List.of(on.relation())));
+    }
+  }
+
+  /** The plain views and functions among these relations, and all those that they use in turn. */
+  static Set<RelationEntry> definitionsIn(CatalogView catalog, List<RelationEntry> relations) {
+    Set<RelationEntry> found = new LinkedHashSet<>();
+    Deque<RelationEntry> pending = new ArrayDeque<>(relations);
+    while (pending.poll() instanceof RelationEntry used) {
+      if (used.materialized().isEmpty()
+          && used.query().orElse(null) instanceof RelationEntry.View query
+          && found.add(used)) {
+        pending.addAll(query.reads(catalog));
+      }
+    }
+    return found;
+  }
+
+  private static void requireUnchanged(StatementScope scope, Collection<RelationEntry> views) {
+    List<RelationEntry> newest = scope.caller().definitions().list(Keyspace.RELATIONS);
     for (RelationEntry view : views) {
       if (newest.stream()
           .noneMatch(now -> now.oid() == view.oid() && textOf(now).equals(textOf(view)))) {
         throw new ConflictException(
-            "another transaction dropped or replaced view \"" + view.name() + "\"");
+            "another transaction dropped or replaced %s \"%s\""
+                .formatted(view.kind(), view.name()));
       }
     }
   }

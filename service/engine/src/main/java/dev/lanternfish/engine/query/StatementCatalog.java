@@ -522,11 +522,13 @@ public final class StatementCatalog implements BinderCatalog {
    * view's owner can. In a refresh it acts for the owner of the materialized view.
    */
   private void require(RequiredPrivilege need) {
-    scope.require(
+    RequiredPrivilege held =
         place.lender().orElse(null) instanceof RelationEntry view
             ? new RequiredPrivilege.InView(handedOn(view), need)
-            : scope.forCurrentUser(need));
+            : scope.forCurrentUser(need);
+    scope.require(held);
     StaleViews.refuse(scope, place.views(), need);
+    StaleViews.refuseIfGrantedSince(scope, need, held);
   }
 
   /**

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
@@ -94,6 +95,34 @@ class WithdrawnAccessTest {
       bo.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE memo");
       admin.run(change);
       assertFails(bo, "TABLE memo", "40001");
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          VIEW shown AS SELECT 1 AS id, 'masked' AS body | GRANT SELECT ON shown TO bo
+          VIEW shown AS SELECT 1 AS id, 'masked' AS body | GRANT SELECT (body) ON shown TO bo
+          VIEW below AS SELECT 1 AS id, 'masked' AS body | GRANT SELECT ON shown TO bo
+          FUNCTION mask(t text) RETURNS text RETURN 'masked' | GRANT SELECT ON shown TO bo
+          """)
+  void aLaterGrantDoesNotOpenAViewAsItWasBefore(String narrower, String grant) throws Exception {
+    admin.run(
+        """
+        DROP SCHEMA IF EXISTS later CASCADE; CREATE SCHEMA later; GRANT USAGE ON SCHEMA later TO bo;
+        SET search_path = later; CREATE FUNCTION mask(t text) RETURNS text RETURN t;
+        CREATE VIEW below AS SELECT 1 AS id, mask('secret') AS body; CREATE VIEW shown AS TABLE below;
+        CREATE VIEW unchanged AS SELECT 1 AS id; GRANT SELECT (id) ON shown TO bo""");
+    try (Sql bo = login("bo")) {
+      bo.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT id FROM later.shown");
+      admin.run("CREATE OR REPLACE " + narrower);
+      admin.run(grant + "; GRANT SELECT ON unchanged TO bo");
+      assertThat(bo.number("SELECT id FROM later.unchanged")).isEqualTo(1);
+      assertFails(bo, "SELECT body FROM later.shown", "40001");
+      bo.run("ROLLBACK");
+      assertThat(bo.rows("SELECT body FROM later.shown")).containsExactly(List.of("masked"));
     }
   }
 
