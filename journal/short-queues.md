@@ -23,8 +23,23 @@ The eight cores were shared, and the host was busy. The proxy's features did not
 | Counting words, to notice a cut input | 1.5 | 0.3 | 0.4 | Short texts are counted only if a reply counts few tokens |
 | **All** | 199 | 162 | 155 | |
 
-The second run also had cards of 128 bytes (below). Two changes came later. Short texts no longer count toward the memory past which long ones go to disk, each with a write and a read of its own. That took those from 2.5 s to 0.6.
+The second run also had cards of 128 bytes (below). Two changes came later. Short texts no longer count toward the memory past which long ones go to disk, each with a write and a read of its own. That took those from 1.5 s to about 0.6, and a task may hold 4 MB more, within its reservation.
 And an instruction is searched for a thought's tags once, where it had been for each request.
+
+## All together
+The whole cluster's CPU, on the same shared cores. The host took up to half of their time, so the seconds on the clock say little.
+
+| | ca3bc56e4 | After |
+|---|---|---|
+| 6 million rows, profiled: µs a row | 41, 41 | 33 |
+| Its seconds | 48, 50 | 44 |
+| 4 million rows: µs a row | 41, 55 | 36, 36, 51 |
+| Its seconds | 37, 57 | 37, 32, 95 |
+| `bench calls --workers 2`, profiled: a call, a stored answer and an embedding, µs | 48, 10, 312 | 49, 9, 269 |
+
+The runs of 55 and 51 were in turn, under the heaviest load. One more run of 6 million took 248 s and 68 µs a row, beside tests and while the host took half. The two runs of `bench calls` had 500,000 and 1,000,000 rows, and show **no gain for a call.**
+Packs stayed as full. With texts of 4,000 bytes, of which 60% repeat, every row of 300,000 was right, but the old code was not timed on those.
+The reference job was not run again: its operators start with fewer asks than the new bound, as do those under any low quota.
 
 ## What is left
 The third run above:
@@ -32,7 +47,7 @@ The third run above:
 | | Share of the workers' CPU |
 |---|--:|
 | The loop, of which rendering is a twelfth | 24% |
-| The compilers. C2 compiled 1,500 methods, and none took 2% of its time | 22% |
+| The compilers. C2 compiled at least 1,500 methods, and none took 2% of its time | 22% |
 | The proxy's features and scores | 10% |
 | The rest of the call operator; SHA-256 | 9%; 3% |
 | The answer store, with its uploads and merges | 9% |
@@ -75,13 +90,20 @@ Its homes also keep those parts for the main pass. On 2 billion rows a part has 
 | Rendering on other threads | Not built. It is a twelfth of the loop, and its largest parts are the first touch of each text. Replies and packs' checks already leave a loop that is busy |
 | Keeping what is read ahead in memory | Not built. It would save 3%, and take 100 MB from other statements' calls |
 | `-XX:GCCardSizeInBytes=128` | Collection went from 23.1 s to 18.2 with the long queues. Little is left for it to gain, and its tables take four times the memory |
-| `-XX:Tier4BackEdgeThreshold=2000000`, so that loops over pages are not compiled twice | The compilers took no less |
+| `-XX:Tier4BackEdgeThreshold=2000000`, so that loops over pages are not compiled twice | The compilers took no less, in one run on an overloaded host |
 
 ## Narrow scans
 `CodesDecoder` reads a column of few texts as [the other flat columns](decoding-wanted-rows.md) are read: only the wanted rows, and eight codes at a time. Trino's decoder had been 24% of `filter` and 29% of `group`.
-Grouping by codes makes two passes fewer over a page.
+Grouping by codes also does less for each row.
 
-The wait that was not traced before is mostly the coordinator's, whose code is still interpreted after 40 queries. Medians of `group` on busy cores, in ms:
+One run each, of 10 million tickets after 40 warm-ups, on overloaded cores. **The target of 0.8 is still missed,** and no gain on the clock was shown.
+
+| Times DuckDB | `filter` | `group` | `months` |
+|---|---|---|---|
+| CPU, before and after | 1.13, 1.07 | 0.98, 0.89 | 1.05, 0.92 |
+| Time, before and after | 1.29, 1.37 | 1.06, 1.18 | 0.94, 1.04 |
+
+The wait that was not traced before is mostly the coordinator's, probably since much of its code is still interpreted after 40 queries. Medians of `group` on busy cores, in ms:
 
 | Parsing, binding, planning and listing splits | Admitting tasks | To the first split | Scanning | The last rows, and the reply |
 |--:|--:|--:|--:|--:|
