@@ -46,7 +46,7 @@ version is now [measured against the last release](earlier-benchmarks.md).
 | Fewest calls | [preliminary steps](preliminary-steps.md), [collected lists](collected-lists.md), [call lifting](call-lifting.md), [stopping early](stopping-early.md), [held calls](held-calls.md), [the learned proxy](learned-proxy.md), [its everyday cases](everyday-proxy.md), [checked packing](checked-packing.md), [fused questions](fused-questions.md), [confidence](confidence.md), [the whole table](whole-table.md), [large groups](large-groups.md), [what is stored](explain-stored-answers.md), [the second night](second-night.md), [a refresh by rows](refresh-by-rows.md), [estimates](estimates.md), [the learned order](learned-order.md), [joins with recall](recall-joins.md), [prices of sets](explain-sets-and-refreshes.md) |
 | Paying once | [one outcome for a statement](one-outcome-for-a-statement.md), [the call path](call-path.md), [an answer's identity](answer-identity.md), [answer store](answer-store.md), [answers without listings](answers-without-listings.md), [what a new owner reads](new-owners.md), [compacted answers](compacted-answers.md), [their requests to the store](requests-for-answers.md), [reading answers through](answers-read-through.md), [blame](blame.md), [what a reply means](what-a-reply-means.md), [providers' rules](providers-rules.md), [daily limits](daily-limits.md) |
 | A full quota | [pools](gateway-pools.md), [fair shares](fair-shares.md), [spare cores](spare-cores.md), [call operator](call-operator.md), [idle permits pull rows](idle-permits-pull-rows.md), [token limits](token-limits.md), [hedging](hedging.md), [moving shares](moving-shares.md), [growing and restarting](growing-and-restarting.md), [room and breadth](room-and-breadth.md), [the CPU of a call](cpu-of-a-call.md), [pages of calls](pages-of-calls.md), [rounds of frames](rounds-of-frames.md), [what is left of a call](what-is-left-of-a-call.md), [short queues](short-queues.md), [a coordinator's cost](coordinator-cost.md), [storms](storms.md), [eighty workers](eighty-workers.md) |
-| Faults | [slow workers](slow-workers.md), [small queries through faults](small-queries-through-faults.md), [the analysts' waits](analysts-waits.md), [planned restarts](planned-restarts.md), [keeper](keeper.md), [a hold by votes](hold-by-votes.md), [recovery](recovery.md), [jobs](jobs-exactly-once.md), [their history](job-history.md), [durable pieces](durable-pieces.md), [a long night](long-night.md), [memory](operator-memory.md), [stopping functions](stopping-functions.md) |
+| Faults | [slow workers](slow-workers.md), [small queries through faults](small-queries-through-faults.md), [the analysts' waits](analysts-waits.md), [their slowest calls](slowest-calls.md), [planned restarts](planned-restarts.md), [keeper](keeper.md), [a hold by votes](hold-by-votes.md), [recovery](recovery.md), [jobs](jobs-exactly-once.md), [their history](job-history.md), [durable pieces](durable-pieces.md), [a long night](long-night.md), [memory](operator-memory.md), [stopping functions](stopping-functions.md) |
 | Outside data | [reading files unchanged](reading-files-unchanged.md), [joined CSV files](joined-csv-files.md), [loading once](loading-once.md), [which files a load takes](which-files-load.md), [Iceberg folders and catalogs](iceberg-folders-and-catalogs.md), [whose files](whose-files.md), [commits outside the store](commits-outside-the-store.md), [PostgreSQL](postgresql-catalogs.md), [attachments](attachments.md) |
 | Stored data | [feeding a table](feeding-a-table.md), [row identity](row-identity.md), [one key for random answers](one-key-for-random-answers.md), [automatic merges](automatic-merges.md), [collecting a fed table](collecting-a-fed-table.md), [an idle cluster](an-idle-cluster.md), [commits before reads](commits-before-reads.md), [commits through the leader](commits-through-the-leader.md), [sharing the store](sharing-the-store.md), [commit checks](commit-checks.md), [the store's identity](store-identity.md), [checksums](checksums.md), [garbage collection](garbage-collection.md), [backups](backups.md), [scattered partitions](scattered-partitions.md), [the data cache](data-cache.md), [one home for each byte](one-home-for-each-byte.md), [marked rows](marked-rows.md), [scans and joins](scans-and-joins.md) |
 | Access | [what a job sees](what-a-job-sees.md), [the audit trail](audit-trail.md), [what users learn of each other](what-users-learn-of-each-other.md), [the authoriser and the audit](access.md), [view barriers](view-barriers.md), [calls and errors behind a barrier](behind-a-barrier.md), [whose answers](whose-answers.md), [token logins](token-logins.md), [releasing a column](released-columns.md), [row policies and the ways to a table's data](ways-to-a-tables-data.md), [column grants and SET ROLE](column-grants-and-set-role.md) |

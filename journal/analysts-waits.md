@@ -92,5 +92,5 @@ The second run's 25 s had no piece open. By reading, it waited to hand over a ho
 - **Every statement reads the catalog from the store,** behind the feed's writes. Any process may write the log, so not even the leader can answer from memory.
 - **A query of 100 calls still visits nearly every owner,** and waits for the slowest to send, to replicate and to settle. One buyer would have to claim each key from its owner, or two queries would pay for one text.
 - **The coordinator's profile is flat.** With 12 owners, the largest parts besides the JIT were the store's client at 11%, planning at 6%, binding at 5% and owners' reports at 6%.
-- **An estimate is three plans in turn:** the count, the pilot and the sample. The pilot could be spared by running the sample at once, and again if too few rows served. That was not built.
+- **An estimate is three plans in turn:** the count, the pilot and the sample. An ungrouped one [now skips the pilot](estimates.md#a-first-try-without-the-pilot).
 - **`LIMIT 100` where 1% pass** is bound by [the promise](hedging.md#limit-100-where-1-pass), and was left alone.

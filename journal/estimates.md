@@ -21,6 +21,20 @@ One mechanism of rounds does both. Its price is that each round waits for its sl
 At first, a round without calls read the whole sample to look for NULLs, and then the plan read it again. A pilot of 660 rows replaced that. I expected it to halve the time. It only took 1.7 s to 1.4 s with stored answers,
 on a machine whose load had changed, since hashing 100 million positions (3.7 s of CPU a pass) costs more than the pages of these short texts. It stays because it reads a fifteenth of the pages.
 
+## A first try without the pilot
+
+The night's estimate samples 405 of a million tickets. Once warm and with instant answers it took 0.31 s on two workers, and half of their samples were in zstd: each drawn row costs a page of 256 KB.
+The pilot read 151 such pages, which the sample's 556 then read again, and it was a plan of its own. One blank text among those 151 added a fourth plan.
+
+| Option | Judgement |
+|---|---|
+| Prove from the files' statistics that no text is NULL | A blank text does not serve either, and no statistic counts those |
+| Put the pilot into the count's plan | It needs the count for its rate |
+| **Run the sample at once, and let its plan fail before any call if too few rows serve** | Two plans, also where up to a seventh of the texts are NULL. Otherwise the rounds follow, and the try has cost one pass |
+
+The result and the calls are the same either way, since an estimate takes the lowest draws. Only a query of one ungrouped estimate, whose client wants all rows, tries this. With groups, another group's calls could be under way when one falls short.
+The gain is a count, of one plan in three and a fifth of the pages. Its time was not measured.
+
 ## Joins
 
 These are of 100 million rows, whose texts compress to under 10 bytes, joined to 1,000 accounts. They make no call, and ran on eight busy cores, once or twice each.

@@ -41,10 +41,36 @@ With no other answers stored they take 0.8 to 1.1 s. Each of the 3,000 lies in a
 That merge of 40 million took 28 to 29 s, so the largest one, of 8 GB, would keep a core or more busy for about 90 s. A job at the target's rate also calls for a merge of a million answers every 16 s.
 Merges therefore go to workers that buy no answers, if there are any. What that gains was not measured.
 
+### Pages before the index
+
+Those 3,000 texts made 3,951 requests: 2,927 for pages, and 1,024 for the whole index of 158 MB. The worker spent 16 s of CPU, and by its profile most of a request's cost is the S3 library's, in a JVM that has not compiled it.
+A hit needs no index, though. So the first four pages that are wanted of a large block are now read without it, and fetching the index ahead pauses while look-ups queue.
+
+| The same benchmark, on eight cores of a machine at a load of 60 to 160 | Blocks read meanwhile | 3,000 texts, s |
+|---|---|---|
+| Before | 1,024 | 4.9, 4.4, 4.7, 4.6, and once each 8.2 and 12.5 |
+| Pages first | 938, 1,025 | 4.3, 7.6 |
+| **And the index waits** | 552, 516, 545 | 3.9, 3.8, 3.3 |
+
+That still misses the target of 3 s. Sending ranged reads past the library might save 40% of each, but we would then sign and retry them ourselves.
+
 ### On 108 machines
 
 The night with 1.2 billion answers ran at ea855421, which has none of this entry's changes. It read 50 GB of answers in 206,000 requests, and wrote 14 GB. `system.job_time` gave stored answers 13 s of the job's 804.
 One worker read 7.1 GB and wrote 5.4, which fits one merge of the largest runs that span all shards. The median worker read about 450 MB, since the faults made most workers an owner at some time, and the job was replayed twice. Counters by second do not tell those two apart.
+
+The next such night, at ca3bc56e4, read 52 GB in 650 s. Each worker's counters divide that:
+
+| Gigabytes | Read by |
+|---|---|
+| 12 | Workers that were merging. All workers wrote 16 |
+| 13 | The others, before the job's first takeover. A calm 30 s took 0.1 to 0.4, and one with new owners 2 to 3 |
+| 26 | The others, from that takeover on. The job was replayed twice, while workers were left out and let back in ten times or more |
+
+So nothing is read again and again in a calm cluster. A shard that moves costs its 5 to 7 MB of index, and a replay its pages. Nodes now count these reads by the part of the file.
+
+One waste did show. Three owners were left out as slow during a replay, and each went on reading 50 to 130 times a second for a minute, with no call of its own. A traced night on one machine showed a likely reason.
+Look-ups whose askers had left still ran to their end, and each miss renewed the worker's claim on the shard. So its heirs went on asking it about every key, and it read the runs for them. Such look-ups now end at their next step. The gain was not measured.
 
 When one machine of the store lost its power, the count of scanned rows stood still for 60 s. Files' homes were suspected, but the logs show another cause. Four workers had that machine as their only endpoint, so each of the six running scans failed there and began again, twice.
 A streamed scan keeps no finished part. An endpoint that outlasts one machine would have spared that.
