@@ -22,6 +22,11 @@ abstract class ForwardingLookup implements Lookup {
   }
 
   @Override
+  public boolean isWanted() {
+    return lookup.isWanted();
+  }
+
+  @Override
   public boolean needsCertainty() {
     return lookup.needsCertainty();
   }

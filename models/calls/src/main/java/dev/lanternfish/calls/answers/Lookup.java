@@ -11,6 +11,14 @@ public interface Lookup {
   /** Whether its statement is large enough to wait for a long load. */
   boolean isOneOfMany();
 
+  /**
+   * False for good once nobody waits for it. It may then be ended as {@link #unknown}, so that it
+   * reads nothing more, and its miss makes this node claim no shard.
+   */
+  default boolean isWanted() {
+    return true;
+  }
+
   /** Whether a false miss would give a wrong result, and not just cost a call. */
   default boolean needsCertainty() {
     return false;

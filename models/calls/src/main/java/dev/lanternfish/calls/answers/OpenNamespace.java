@@ -148,6 +148,10 @@ final class OpenNamespace implements Flusher.Flushable {
     }
 
     void start() {
+      if (!isWanted()) {
+        lookup.unknown();
+        return;
+      }
       epoch = whole.peerWriters.epoch();
       generation = store.indexGeneration();
       gate.pass(this);

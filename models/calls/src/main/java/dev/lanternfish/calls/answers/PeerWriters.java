@@ -173,6 +173,10 @@ final class PeerWriters implements Flusher.Flushable {
    */
   void complete(
       Lookup lookup, @Nullable Stored found, boolean certain, long epoch, Runnable again) {
+    if (!lookup.isWanted()) {
+      lookup.unknown();
+      return;
+    }
     if (found == null || !lookup.accepts(found)) {
       claim(lookup.key().shard());
     }

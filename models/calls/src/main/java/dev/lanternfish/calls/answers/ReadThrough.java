@@ -134,6 +134,11 @@ final class ReadThrough {
   }
 
   private void read(long series, List<Lookup> lookups) {
+    List<Lookup> unwanted = new ArrayList<>();
+    lookups.removeIf(lookup -> !lookup.isWanted() && unwanted.add(lookup));
+    if (!unwanted.isEmpty()) {
+      loop.execute(() -> unwanted.forEach(Lookup::unknown));
+    }
     reading.put(series, lookups);
     Set<CallKey> keys = lookups.stream().map(Lookup::key).collect(toSet());
     CompletableFuture.supplyAsync(() -> source.read(series, keys), Thread::startVirtualThread)

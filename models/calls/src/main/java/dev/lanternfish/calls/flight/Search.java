@@ -119,6 +119,11 @@ final class Search implements Lookup {
     return place.isLarge();
   }
 
+  @Override
+  public boolean isWanted() {
+    return reader.isWaiting();
+  }
+
   /** A client that stops reading must leave few calls behind, but a job has none. */
   @Override
   public void held() {
@@ -297,7 +302,7 @@ final class Search implements Lookup {
   }
 
   private void findFailure(boolean storeAnswers) {
-    if (storeAnswers && mayHaveFailed) {
+    if (storeAnswers && mayHaveFailed && isWanted()) {
       answers.findFailure(
           key,
           question,

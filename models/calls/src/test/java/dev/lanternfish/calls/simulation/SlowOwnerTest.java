@@ -154,6 +154,20 @@ class SlowOwnerTest extends Simulated {
         .isBetween(Timeline.nanos(0.75), Timeline.nanos(1.1));
   }
 
+  /** Other workers would have to ask the claimant about every key of those shards. */
+  @Test
+  void lookUpsThatNobodyWaitsForClaimNoShard() {
+    world.workers.forEach(worker -> worker.disk.loadNanos = Timeline.nanos(6));
+    Run job = world.job(rows("row", 3000)).start();
+    world.time.run(2);
+    job.cancel();
+    world.time.run(10);
+    assertThat(world.network.called.keySet()).doesNotContain("answers.claim");
+
+    world.job(rows("row", 3000)).finish().assertRight();
+    assertThat(world.network.called.keySet()).contains("answers.claim");
+  }
+
   @Test
   @KnownBug(value = "Z3920", failure = "expected: 100 but was")
   void aSmallQueryDoesNotBuyWhatASlowWorkerHasJustBought() {
