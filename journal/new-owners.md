@@ -46,7 +46,7 @@ Merges therefore go to workers that buy no answers, if there are any. What that 
 Those 3,000 texts made 3,951 requests: 2,927 for pages, and 1,024 for the whole index of 158 MB. The worker spent 16 s of CPU, and by its profile most of a request's cost is the S3 library's, in a JVM that has not compiled it.
 A hit needs no index, though. So the first four pages that are wanted of a large block are now read without it, and fetching the index ahead pauses while look-ups queue.
 
-| The same benchmark, on eight cores of a machine at a load of 60 to 160 | Blocks read meanwhile | 3,000 texts, s |
+| The same benchmark, on eight cores of a machine at a load of up to 160 | Blocks read meanwhile | 3,000 texts, s |
 |---|---|---|
 | Before | 1,024 | 4.9, 4.4, 4.7, 4.6, and once each 8.2 and 12.5 |
 | Pages first | 938, 1,025 | 4.3, 7.6 |
@@ -64,12 +64,12 @@ The next such night, at ca3bc56e4, read 52 GB in 650 s. Each worker's counters d
 | Gigabytes | Read by |
 |---|---|
 | 12 | Workers that were merging. All workers wrote 16 |
-| 13 | The others, before the job's first takeover. A calm 30 s took 0.1 to 0.4, and one with new owners 2 to 3 |
-| 26 | The others, from that takeover on. The job was replayed twice, while workers were left out and let back in ten times or more |
+| 14 | The others, before the job's first takeover. A calm 30 s took 0.1 to 0.4, and one with new owners 2 to 3 |
+| 26 | The others, from that takeover on. The job was replayed twice, while workers were left out as slow nine times |
 
 So nothing is read again and again in a calm cluster. A shard that moves costs its 5 to 7 MB of index, and a replay its pages. Nodes now count these reads by the part of the file.
 
-One waste did show. Three owners were left out as slow during a replay, and each went on reading 50 to 130 times a second for a minute, with no call of its own. A traced night on one machine showed a likely reason.
+One waste did show. Three owners were left out as slow during a replay, and each went on reading 50 to 130 times a second for about a minute, with hardly a call of its own. A traced night on one machine showed a likely reason.
 Look-ups whose askers had left still ran to their end, and each miss renewed the worker's claim on the shard. So its heirs went on asking it about every key, and it read the runs for them. Such look-ups now end at their next step. The gain was not measured.
 
 When one machine of the store lost its power, the count of scanned rows stood still for 60 s. Files' homes were suspected, but the logs show another cause. Four workers had that machine as their only endpoint, so each of the six running scans failed there and began again, twice.

@@ -25,7 +25,7 @@ A throwaway patch stamped each call of a small query at six points, and we took 
 | The gateway | 300 | 492 | 385 |
 | The replica, and back | 82 | 259 | 201 |
 
-Outside faults, no step stood out. Every hop grew when the cores were short, most of all in the first 30 s, while eleven JVMs compiled. The look-ups of the slowest queries had two causes.
+Outside faults, no step stood out. Every hop grew when the cores were short, most of all in the first 30 s, while ten JVMs compiled. The look-ups of the slowest queries had two causes.
 
 ## The heirs of a lost owner
 For 8 s after a kill, look-ups in the lost shards took 2 to 3 s. An heir loads them as a guest, calls the roll, loads them as their owner, and asks the holder of the replicas. The asker went round a held look-up only after 2 s.
