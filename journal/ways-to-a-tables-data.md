@@ -58,3 +58,23 @@ Policies are PostgreSQL's. The work was to find every way to a table's data, and
 ## Speed
 
 The target is 1.2 times the same condition in `WHERE`. `lanternfish bench policies` lets the two take turns, for six queries and three policies.
+These are ratios of medians, for one worker on 8 cores of a 32-core machine whose load was 30 to 77. So differences of a tenth mean little.
+
+| policy | 1,000 rows | again, with the change below | 10 million rows, but for the self-join | its self-join |
+|---|---|---|---|---|
+| `region = 'eu'` | 1.08 to 1.18 | 1.12 to 1.27 | 0.94 to 1.13 | 1.55 |
+| `pg_has_role(region, 'member')` | 1.09 to 1.23 | 1.02 to 1.48 | 1.02 to 1.14 | 1.58 |
+| `region IN (SELECT ...)` | 1.13 to 1.38 | 1.02 to 1.38 | 1.01 to 1.21 | 1.54 |
+
+Large scans meet the target. Small queries are near it, and miss it under a policy with a subquery. A barrier is planned twice, once to run and once to be shown.
+The second plan is now made while the first runs. The run after that change was twice as loaded, and shows no gain.
+
+A join of two large sides misses the target by 16 to 21 ms, since `CountedViews` first counts one side. Real statistics would spare that, but the plan would then depend on hidden values.
+
+## Found afterwards
+
+An independent tester (a model) found these before the release:
+
+- Replacing a function or view that a policy uses did not stop open cursors (Z5860), nor did dropping it and creating it again (Z5867). `SameDefinition` is now a need.
+- A job that was handed on gave its heir the submitter's rows (Z5861). It now fails with 42501.
+- Gaining a group can narrow a policy, as with `NOT pg_has_role`, and stops nothing that runs (Z5866). It is stated as a limit, like a change to a table that a policy reads.
