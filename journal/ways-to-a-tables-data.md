@@ -76,5 +76,5 @@ A join of two large sides misses the target by 16 to 21 ms, since `CountedViews`
 An independent tester (a model) found these before the release:
 
 - Replacing a function or view that a policy uses did not stop open cursors (Z5860), nor did dropping it and creating it again (Z5867). `SameDefinition` is now a need.
-- A job that was handed on gave its heir the submitter's rows (Z5861). It now fails with 42501.
+- A job that was handed on gave its heir the submitter's rows (Z5861), also through their view (Z5868). It now fails with 42501.
 - Gaining a group can narrow a policy, as with `NOT pg_has_role`, and stops nothing that runs (Z5866). It is stated as a limit, like a change to a table that a policy reads.

@@ -347,9 +347,7 @@ public final class StatementCatalog implements BinderCatalog {
     if (command != Privilege.INSERT) {
       scope.tracked().hideRows();
     }
-    if (place.lender().filter(view -> view.materialized().isEmpty()).isEmpty()) {
-      AppliedPolicies.refuseIfHandedOn(scope, entry);
-    }
+    AppliedPolicies.refuseIfHandedOn(scope, entry);
     return Optional.of(
         AppliedPolicies.of(scope, entry, rows, condition -> enterPolicy(entry, condition)));
   }

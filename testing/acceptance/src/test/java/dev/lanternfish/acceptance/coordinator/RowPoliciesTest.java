@@ -63,6 +63,7 @@ class RowPoliciesTest {
     admin.run(
         """
         CREATE USER ana PASSWORD 'pw'; CREATE USER keeper PASSWORD 'pw'; CREATE ROLE eu;
+        CREATE USER leaver PASSWORD 'pw'; CREATE USER heir PASSWORD 'pw';
         GRANT USAGE ON MODEL small TO PUBLIC""");
   }
 
@@ -285,16 +286,18 @@ class RowPoliciesTest {
     assertThat(count(ana, "t")).isEqualTo(8);
   }
 
-  /** Z5861. */
-  @Test
-  void aJobThatIsHandedOnDoesNotBringItsSubmittersRows() throws Exception {
-    admin.run(
-        "CREATE USER leaver PASSWORD 'pw'; CREATE USER heir PASSWORD 'pw'; GRANT SELECT ON t TO PUBLIC");
+  /** Z5861 and Z5868. */
+  @ParameterizedTest
+  @ValueSource(strings = {"t", "own"})
+  void aJobThatIsHandedOnDoesNotBringItsSubmittersRows(String source) throws Exception {
+    admin.run("GRANT SELECT ON t TO PUBLIC");
     keeper.run("ALTER POLICY by_region ON t USING (current_user = 'leaver')");
     try (Sql leaver = connect("leaver");
         Sql heir = connect("heir")) {
+      leaver.run("CREATE VIEW own AS TABLE t");
       leaver.run(
-          "SET max_model_calls = 0; SUBMIT JOB handed AS CREATE TABLE brought AS SELECT id, ai_summarize(body) FROM t");
+          "SET max_model_calls = 0; SUBMIT JOB handed AS CREATE TABLE brought AS SELECT id, ai_summarize(body) FROM "
+              + source);
       assertFails(leaver, "WAIT FOR JOB handed", "53400");
       admin.run("REASSIGN OWNED BY leaver TO heir");
       assertThatThrownBy(
@@ -303,6 +306,7 @@ class RowPoliciesTest {
                 heir.run("WAIT FOR JOB handed");
               })
           .hasMessageContaining("row policies of leaver");
+      heir.run("DROP JOB handed");
     }
   }
 
