@@ -109,7 +109,7 @@ final class SessionCommands {
                 () ->
                     new SqlException(
                         SqlState.INVALID_PARAMETER_VALUE,
-                        Keyspace.ROLES.missing(name).getMessage()));
+                        String.valueOf(Keyspace.ROLES.missing(name).getMessage())));
     new RoleNeed(session.loginName(), new RequiredPrivilege.ActsAs(name)).check(catalog);
     return role;
   }
