@@ -644,3 +644,18 @@ Real embeddings are harder. These are 39,546 of all-MiniLM-L6-v2, of the texts o
 |---|--:|--:|
 | Recall of 100 searches for other texts | 0.983 | 1.000 |
 | Recall of 4,232 pairs within a cosine distance of 0.1 | 0.976 | 0.991 |
+
+## Index of these runs
+
+| `./lanternfish bench` | measures |
+|---|---|
+| [`shapes`, `embeddings`, `calls`, `answers`](#other-shapes) | Searches and `ai_agg`; storing vectors; the CPU of a call; a worker that starts with an empty disk |
+| [`table`](#the-whole-table) | 500 million rows with a proxy and packing |
+| [`pipeline`, `refresh`](#the-nightly-pipeline), [`lake`](#from-lake-to-lake) | A night's statements; the bytes that a refresh writes; the job in an Iceberg catalog |
+| [`waiting`](#plain-sql-while-calls-wait), [`shares`](#fair-shares) | Plain SQL while calls wait; users' shares under load |
+| [`analysts`](#large-clusters) | Small queries beside a job, on up to 800 workers |
+| [`job`, with other limits and faults](#the-quota) | Per-minute limits, and a gateway whose real limit is lower |
+
+These were last timed on earlier releases: [clients' loads and fetches](#clients), [reading PostgreSQL](#reading-postgresql), [the storage layer](#the-storage-layer), [a table that is fed by small commits](#a-fed-table) and [backups](#backups).
+
+With data caches that held the busy columns, 80 workers with 1,000 analysts and 300 scans made about 600 requests a second to the store.
