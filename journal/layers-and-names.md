@@ -78,3 +78,27 @@ ArchUnit replaced the parsing of `jdeps` output. It now checks every package, an
 | `tables.RestCatalog` | `RestCatalogServer` |
 | `expr.regex.Piece` | `PatternPiece` |
 | `tables.iceberg.Partitioning` | `PartitioningOption` |
+
+These followed in 0.6.0, after a review (by a model) found that they were private words for things that have usual names. Older pages here keep the old ones.
+
+| Was | Is |
+|---|---|
+| `calls.flight.Room` | `CallBudget` |
+| `calls.input.ReadRoom` | `ReadBudget` |
+| `gateway.http.ReplyRoom` | `ReplyBudget` |
+| `exec.call.AnswerRoom` | `AnswerReservation` |
+| `store.Patience` | `RetryDeadline` |
+| `store.Impatience` | `CancellableRequest` |
+| `store.catalog.Bookmark` | `PinnedSnapshot` |
+| `store.catalog.SpareEntries` | `EntryCopies` |
+| `calls.outcomes.Home` | `OutcomeShardHost` |
+| `calls.route.Lane` | `CallStream` |
+| `calls.flight.Flight` | `InFlightCall` |
+| `exec.call.Guesser` | `ProxyClassifier` |
+| `scheduler.Demand` | `ResourceUsage` |
+| `exec.call.Route` | `CompiledSteps` |
+| `exec.call.Barrier` | `LimitBuffer` |
+| `scheduler.statement.Breadth` | `WorkerCount` |
+| `scheduler.statement.Setbacks` | `ExcludedWorkers` |
+| `scheduler.task.Rehearsal` | `TaskWarmUp` |
+| `engine.job.JobTrial` | `JobDryRun` |

@@ -32,8 +32,8 @@ public interface Execution extends AutoCloseable {
   ExecutionStats stats();
 
   /** Must not block. */
-  default Demand demand() {
-    return Demand.NONE;
+  default ResourceUsage demand() {
+    return ResourceUsage.NONE;
   }
 
   /**

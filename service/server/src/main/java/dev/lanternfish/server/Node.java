@@ -25,8 +25,8 @@ import dev.lanternfish.pgwire.PgServer;
 import dev.lanternfish.pgwire.ServerTls;
 import dev.lanternfish.scheduler.statement.Scheduler;
 import dev.lanternfish.scheduler.task.NodeServices;
-import dev.lanternfish.scheduler.task.Rehearsal;
 import dev.lanternfish.scheduler.task.TaskHost;
+import dev.lanternfish.scheduler.task.TaskWarmUp;
 import dev.lanternfish.server.cache.CacheErasure;
 import dev.lanternfish.server.cache.CachePeers;
 import dev.lanternfish.server.console.Console;
@@ -36,7 +36,7 @@ import dev.lanternfish.server.http.HttpServer;
 import dev.lanternfish.server.warmup.WarmUpPlan;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.ObjectStores;
-import dev.lanternfish.store.Patience;
+import dev.lanternfish.store.RetryDeadline;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Catalogs;
@@ -112,12 +112,12 @@ public final class Node implements AutoCloseable {
                     config.secrets().clusterSecrets().get())));
     rotation.keepSecretsOf(rpc);
 
-    Thread.ofPlatform().name("rehearsal").daemon().start(Rehearsal::run);
+    Thread.ofPlatform().name("rehearsal").daemon().start(TaskWarmUp::run);
     Thread.ofPlatform().name("call-rehearsal").daemon().start(CallRehearsal::run);
     NodeDirectory directory = own(new NodeDirectory(config.dir()));
     S3Settings s3 = new S3Settings(config.store().s3Endpoint(), System.getenv());
     ObjectStore place = own(ObjectStores.open(config.store().location(), s3));
-    ObjectStore store = Patience.untilAnswered(() -> RestoredStore.orPlace(place));
+    ObjectStore store = RetryDeadline.untilAnswered(() -> RestoredStore.orPlace(place));
     Catalog catalog =
         sql == null
             ? Catalogs.open(store, Upgrade.of(store))

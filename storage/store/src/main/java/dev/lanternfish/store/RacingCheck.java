@@ -26,7 +26,7 @@ public final class RacingCheck {
 
   /** Run by each coordinator as it starts, which may be while the store is still coming up. */
   public static void verify(ObjectStore store) {
-    Patience.untilAnswered(
+    RetryDeadline.untilAnswered(
         () -> {
           String prefix = FOLDER + UUID.randomUUID() + "-";
           verifyPutIfAbsent(store, prefix);

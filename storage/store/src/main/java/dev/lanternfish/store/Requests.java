@@ -38,7 +38,8 @@ public final class Requests {
     Requester requester = Requester.current().orElse(null);
     Function<T, R> onBehalf =
         item -> requester == null ? request.apply(item) : requester.call(() -> request.apply(item));
-    return items.gather(Gatherers.<T, R>mapConcurrent(atOnce, Impatience.passedOnTo(onBehalf)));
+    return items.gather(
+        Gatherers.<T, R>mapConcurrent(atOnce, CancellableRequest.passedOnTo(onBehalf)));
   }
 
   public static <T> void forEach(Collection<T> items, Consumer<? super T> request) {

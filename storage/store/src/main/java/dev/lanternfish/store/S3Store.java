@@ -192,7 +192,9 @@ public final class S3Store implements ObjectStore {
   /** MinIO denies having objects while one of its nodes restarts; 12 s of that has been seen. */
   @Override
   public <T> T require(String key, Supplier<Optional<T>> read) {
-    for (Patience patience = new Patience(Sleeper.SYSTEM, DENIAL_LIMIT); ; patience.pause()) {
+    for (RetryDeadline patience = new RetryDeadline(Sleeper.SYSTEM, DENIAL_LIMIT);
+        ;
+        patience.pause()) {
       Optional<T> found = read.get();
       if (found.isEmpty() && patience.isSpent()) {
         believeUntilNanos = System.nanoTime() + BELIEF.toNanos();
@@ -347,7 +349,7 @@ public final class S3Store implements ObjectStore {
         if (gate == null) {
           read(position, buffer, offset, length);
         } else {
-          Impatience.run(
+          CancellableRequest.run(
               () ->
                   gate.pass(
                       StoreGate.Kind.READ, length, () -> read(position, buffer, offset, length)));

@@ -65,7 +65,7 @@ final class S3Upload extends Exports.Upload {
   public void write(byte[] bytes, int offset, int length) {
     for (int done = 0; done < length; ) {
       if (room() == 0) {
-        Impatience.run(this::sendPart);
+        CancellableRequest.run(this::sendPart);
       }
       int count = (int) Math.min(length - done, room());
       part.write(bytes, offset + done, count);
@@ -236,7 +236,7 @@ final class S3Upload extends Exports.Upload {
     if (uploadId instanceof String id) {
       uploadId = null;
       try {
-        Impatience.run(() -> abort(client, bucket, key, id));
+        CancellableRequest.run(() -> abort(client, bucket, key, id));
       } catch (SqlException _) {
         // Its statement has stopped, and the request goes on.
       }

@@ -146,7 +146,7 @@ final class StoreGate {
   /** As {@link #pass}, for a request with a result and of no known size. */
   <T> T lookUp(Supplier<T> request) {
     var result = new CompletableFuture<T>();
-    Impatience.run(() -> pass(Kind.OTHER, 0, () -> result.complete(request.get())));
+    CancellableRequest.run(() -> pass(Kind.OTHER, 0, () -> result.complete(request.get())));
     return result.join();
   }
 
@@ -155,7 +155,7 @@ final class StoreGate {
     if (Requester.current().isPresent()) {
       return lookUp(request);
     }
-    return Impatience.await(
+    return CancellableRequest.await(
         () -> {
           unownedListings.acquireUninterruptibly();
           try {

@@ -97,7 +97,7 @@ public final class WatchedStore implements ObjectStore {
   }
 
   private void writeNew(Runnable request) {
-    Impatience.run(() -> tell(request));
+    CancellableRequest.run(() -> tell(request));
   }
 
   @Override
@@ -117,12 +117,12 @@ public final class WatchedStore implements ObjectStore {
 
   @Override
   public Optional<byte[]> get(String key) {
-    return Impatience.await(() -> ask(() -> store.get(key)));
+    return CancellableRequest.await(() -> ask(() -> store.get(key)));
   }
 
   @Override
   public Optional<Listed> stat(String key) {
-    return Impatience.await(() -> ask(() -> store.stat(key)));
+    return CancellableRequest.await(() -> ask(() -> store.stat(key)));
   }
 
   @Override

@@ -3,9 +3,9 @@ package dev.lanternfish.tables;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Sets;
-import dev.lanternfish.store.catalog.Bookmark;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.PinnedSnapshot;
 import dev.lanternfish.tables.Retention.Pin;
 import java.util.List;
 import java.util.Set;
@@ -28,13 +28,13 @@ public record PinnedVersions(Catalog log, CatalogSnapshot pinning) {
 
   /** Fails for a missing bookmark even while the log can stand in for it. */
   public void verify(long version) {
-    List<Bookmark> needed = bookmarks(version);
+    List<PinnedSnapshot> needed = bookmarks(version);
     if (!needed.isEmpty()) {
       log.verifyBookmarks(version, needed);
     }
   }
 
-  private List<Bookmark> bookmarks(long version) {
+  private List<PinnedSnapshot> bookmarks(long version) {
     return Retention.pins(pinning).stream()
         .filter(pin -> pin.version() == version && pin.folders() != null)
         .map(this::bookmark)
@@ -45,13 +45,13 @@ public record PinnedVersions(Catalog log, CatalogSnapshot pinning) {
    * A pin also has the folders of tables that its job will make. But one that is there now, or was
    * dropped under the pin, was in the job's version.
    */
-  private Bookmark bookmark(Pin pin) {
+  private PinnedSnapshot bookmark(Pin pin) {
     if (pin.bookmark() instanceof UUID id) {
-      return new Bookmark.Named(id);
+      return new PinnedSnapshot.Named(id);
     }
     Set<String> existed =
         Sets.filter(Sets.union(folders(pinning), pin.droppedFolders()), pin::holds);
-    return new Bookmark.Unnamed(version -> folders(version).containsAll(existed));
+    return new PinnedSnapshot.Unnamed(version -> folders(version).containsAll(existed));
   }
 
   static Set<String> folders(CatalogSnapshot catalog) {

@@ -37,7 +37,7 @@ final class ElasticStage {
 
   private final ScheduledStatement statement;
   private final RemoteOutlet outlet;
-  private final Breadth breadth;
+  private final WorkerCount breadth;
   private final boolean yieldsToCalls;
   private final Map<Placement, Reader> readers = new HashMap<>();
   private final Map<Peer, Long> refusedNanos = new HashMap<>();
@@ -57,7 +57,7 @@ final class ElasticStage {
     this.statement = statement;
     this.stage = stage;
     this.outlet = outlet;
-    breadth = Breadth.ofStreamed(stage.fragment);
+    breadth = WorkerCount.ofStreamed(stage.fragment);
     yieldsToCalls = stage.kind == Stage.Kind.ELASTIC && statement.isLargeScan();
     awaitsTurn =
         statement.scanOrder.stream()

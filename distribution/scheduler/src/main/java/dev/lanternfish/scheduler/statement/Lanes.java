@@ -57,10 +57,10 @@ final class Lanes<P extends Lanes.Occupant> {
 
   private final Kind kind;
   private final Coverage coverage;
-  private final Breadth breadth;
+  private final WorkerCount breadth;
   private final ReplayPace pace;
 
-  Lanes(Kind kind, Coverage coverage, Breadth breadth, long now) {
+  Lanes(Kind kind, Coverage coverage, WorkerCount breadth, long now) {
     this.kind = kind;
     this.coverage = coverage;
     this.breadth = breadth;

@@ -48,7 +48,7 @@ final class PieceStage {
 
   private final ScheduledStatement statement;
   private final Reserve reserve;
-  private final Breadth breadth;
+  private final WorkerCount breadth;
   private final Lanes<OpenPiece> lanes;
   final boolean calls;
   private final CallProgress callProgress;
@@ -71,7 +71,7 @@ final class PieceStage {
     this.input = input;
     this.coverage = coverage;
     this.folder = folder;
-    breadth = new Breadth(input.fragment);
+    breadth = new WorkerCount(input.fragment);
     calls = input.fragment.has(ModelCall.class);
     callProgress = CallProgress.of(input.fragment);
     readsAhead = calls && input.shape.dealsSplits();

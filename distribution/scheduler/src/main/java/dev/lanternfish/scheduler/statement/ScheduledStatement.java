@@ -19,9 +19,9 @@ import dev.lanternfish.plan.PlanNode;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.scheduler.CoordinatorRows;
-import dev.lanternfish.scheduler.Demand;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.HandOver;
+import dev.lanternfish.scheduler.ResourceUsage;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.protocol.Assignment;
 import dev.lanternfish.scheduler.task.LimitHistory;
@@ -306,10 +306,10 @@ final class ScheduledStatement {
     checkCancelled();
   }
 
-  /** See {@link Demand}. Workers that have no room for it yet count towards its load. */
-  Demand measure(boolean lacksMemory, double expectedSeconds) {
+  /** See {@link ResourceUsage}. Workers that have no room for it yet count towards its load. */
+  ResourceUsage measure(boolean lacksMemory, double expectedSeconds) {
     int active = Math.max(1, workers.active());
-    return new Demand(
+    return new ResourceUsage(
         processor.seconds(),
         processor.peakLoad() * Math.clamp(splitCount, 1, active) / active,
         callsBySite().values().stream().mapToLong(CallStats::calls).sum(),

@@ -35,7 +35,7 @@ public final class Scheduler implements StatementRunner {
   final Set<Placement> preparing = ConcurrentHashMap.newKeySet();
   final Map<Peer, Workers.Blame> cutOffFromStore = new ConcurrentHashMap<>();
 
-  final Setbacks setbacks = new Setbacks();
+  final ExcludedWorkers setbacks = new ExcludedWorkers();
 
   private final Seniority seniority = new Seniority();
 

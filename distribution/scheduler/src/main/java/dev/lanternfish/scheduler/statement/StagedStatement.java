@@ -10,9 +10,9 @@ import dev.lanternfish.exec.page.PageCodec;
 import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.plan.Fragment;
-import dev.lanternfish.scheduler.Demand;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
+import dev.lanternfish.scheduler.ResourceUsage;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.Begun;
 import dev.lanternfish.scheduler.piece.CarryOver;
@@ -412,7 +412,7 @@ final class StagedStatement implements Execution {
   }
 
   @Override
-  public Demand demand() {
+  public ResourceUsage demand() {
     return statement.measure(queued, 0);
   }
 

@@ -13,9 +13,9 @@ import dev.lanternfish.net.Peer;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.TableWrite;
-import dev.lanternfish.scheduler.Demand;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
+import dev.lanternfish.scheduler.ResourceUsage;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.TimeAccount;
 import dev.lanternfish.scheduler.TimeAccount.Step;
@@ -230,7 +230,7 @@ final class StreamingStatement implements Execution {
   }
 
   @Override
-  public Demand demand() {
+  public ResourceUsage demand() {
     double expectedSeconds = 0;
     double seconds = statement.processor.seconds();
     if (seconds > 0 && mayBeginAgain() && (reserve == Reserve.NONE || reserve == Reserve.CURSOR)) {

@@ -199,7 +199,8 @@ final class TaskLayout {
             .anyMatch(id -> fragments.get(id).output().kind() != Partitioning.Kind.BROADCAST);
     // A task that calls models can be many times slower than its scan, so the quota sets their
     // number.
-    long busy = Math.max(Breadth.ofStreamed(fragment).tasks(), planRows / ROWS_PER_CALLING_TASK);
+    long busy =
+        Math.max(WorkerCount.ofStreamed(fragment).tasks(), planRows / ROWS_PER_CALLING_TASK);
     int least = fragment.has(ModelCall.class) ? (int) busy : MODEST_PARALLELISM;
     return Math.clamp(
         Math.min(busy, sharesOutInput ? Math.max(least, readers(fragment)) : splits),

@@ -145,7 +145,7 @@ final class DealingSimulation {
   }
 
   private Lanes<Open> newLanes(int doublings) {
-    var breadth = new Breadth(REQUESTS_PER_SECOND, true, 0);
+    var breadth = new WorkerCount(REQUESTS_PER_SECOND, true, 0);
     for (int i = 1; i <= doublings; i++) {
       breadth.observe(true, false, SECONDS.toNanos(3L * i));
     }

@@ -50,7 +50,7 @@ class LanesTest {
 
   @Test
   void lanesGrowOnlyByTheTimeThatTheyWorkWithoutWaitingForTheQuota() {
-    var breadth = new Breadth(60_000, true, 0);
+    var breadth = new WorkerCount(60_000, true, 0);
     breadth.observe(false, false, SECONDS.toNanos(30));
     breadth.observe(true, false, SECONDS.toNanos(31));
     breadth.observe(true, true, SECONDS.toNanos(40));

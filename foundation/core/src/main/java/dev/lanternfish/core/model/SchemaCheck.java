@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Fits a model's JSON to a schema that {@link SchemaReader} has read. It mends only what changes no
- * meaning: a number in quotes, a label's case, a further property that cannot stand for a listed
+ * Fits a model's JSON to a schema that {@link SchemaReader} has read. It repairs only what changes
+ * no meaning: a number in quotes, a label's case, a further property that cannot stand for a listed
  * one.
  */
 final class SchemaCheck {

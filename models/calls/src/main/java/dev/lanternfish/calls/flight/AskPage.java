@@ -26,7 +26,7 @@ final class AskPage implements Flusher.Flushable {
 
   /** Each ask goes to one of the first two, unless the page is ended before. */
   interface Lane {
-    void answer(int id, Result result, Frame.Source source, Room.Share share);
+    void answer(int id, Result result, Frame.Source source, CallBudget.Share share);
 
     void pursue(int id, CallKey key, @Nullable Slice text);
 

@@ -72,7 +72,7 @@ final class AskerLink implements InboundLane.Reply, Flusher.Flushable {
   }
 
   @Override
-  public void answer(int lane, int id, Frame.Source source, Result result, Room.Share share) {
+  public void answer(int lane, int id, Frame.Source source, Result result, CallBudget.Share share) {
     Deque<HeldAnswers> pages = storage.isReplicated() ? replicated : unreplicated;
     HeldAnswers page = lastPageOf(pages);
     page.add(lane, id, source, result, share);

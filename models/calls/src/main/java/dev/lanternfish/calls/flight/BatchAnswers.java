@@ -19,10 +19,10 @@ import org.jspecify.annotations.Nullable;
 final class BatchAnswers {
   private final Delivery delivery;
   private final StatementAnswers answers;
-  private final Flight.Table flights;
+  private final InFlightCall.Table flights;
   private final Precedent precedent = new Precedent();
 
-  BatchAnswers(Delivery delivery, StatementAnswers answers, Flight.Table flights) {
+  BatchAnswers(Delivery delivery, StatementAnswers answers, InFlightCall.Table flights) {
     this.delivery = delivery;
     this.answers = answers;
     this.flights = flights;
@@ -132,7 +132,7 @@ final class BatchAnswers {
     }
 
     private boolean isBeingBought() {
-      return flights.byKey.get(key) instanceof Flight flight && flight.isUnderWay();
+      return flights.byKey.get(key) instanceof InFlightCall flight && flight.isUnderWay();
     }
 
     /**

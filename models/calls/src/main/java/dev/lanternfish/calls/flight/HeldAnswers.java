@@ -18,7 +18,7 @@ final class HeldAnswers {
   private int[] ids = new int[FIRST_CAPACITY];
   private Frame.Source[] sources = new Frame.Source[FIRST_CAPACITY];
   private Result[] results = new Result[FIRST_CAPACITY];
-  private Room.Share[] shares = new Room.Share[FIRST_CAPACITY];
+  private CallBudget.Share[] shares = new CallBudget.Share[FIRST_CAPACITY];
   private final List<Frame.ToAsker> followers = new ArrayList<>();
   private int count;
   private long bytes;
@@ -31,7 +31,7 @@ final class HeldAnswers {
     return bytes >= FULL_BYTES;
   }
 
-  void add(int lane, int id, Frame.Source source, Result result, Room.Share share) {
+  void add(int lane, int id, Frame.Source source, Result result, CallBudget.Share share) {
     if (count == ids.length) {
       grow(4 * count);
     }

@@ -63,7 +63,7 @@ final class InboundLane implements AskPage.Lane {
     void send(Frame.ToAsker frame);
 
     /** {@code share} is charged for as long as the answer waits for the link. */
-    void answer(int lane, int id, Frame.Source source, Result result, Room.Share share);
+    void answer(int lane, int id, Frame.Source source, Result result, CallBudget.Share share);
 
     /** Has the link flushed, the sooner the larger a part {@code held} is of {@code open}. */
     void flush(int held, int open);
@@ -77,7 +77,7 @@ final class InboundLane implements AskPage.Lane {
   private final int id;
   private final long epoch;
   private final Reply link;
-  private final Flight.Table flights;
+  private final InFlightCall.Table flights;
   private final Loop loop;
   private final Flusher flusher;
 
@@ -108,7 +108,7 @@ final class InboundLane implements AskPage.Lane {
   private boolean hurried;
   private boolean holdCheckDue;
 
-  InboundLane(Frame.Open open, Reply link, Flight.Table flights, Loop loop, Flusher flusher) {
+  InboundLane(Frame.Open open, Reply link, InFlightCall.Table flights, Loop loop, Flusher flusher) {
     this.flights = flights;
     this.loop = loop;
     this.flusher = flusher;
@@ -195,9 +195,9 @@ final class InboundLane implements AskPage.Lane {
    * @param offer null unless the ask is a {@link Frame.Offer} of this
    */
   void pursue(int askId, CallKey key, @Nullable Slice text, @Nullable Result offer) {
-    Flight flight = flights.byKey.get(key);
+    InFlightCall flight = flights.byKey.get(key);
     Slice needed = flight != null && flight.text() != null ? null : text;
-    long overhead = nextAskBytes() + (flight == null ? Flight.BYTES : 0);
+    long overhead = nextAskBytes() + (flight == null ? InFlightCall.BYTES : 0);
     if (!(site instanceof OwnedSite own)
         || !own.share().admits(overhead, needed == null ? 0 : needed.length())) {
       giveBack(askId, true);
@@ -207,7 +207,7 @@ final class InboundLane implements AskPage.Lane {
       prompt = own.queue().prompt(requireNonNull(question));
     }
     if (flight == null) {
-      flight = new Flight(flights, loop, key, own.share());
+      flight = new InFlightCall(flights, loop, key, own.share());
     }
     try {
       if (needed != null) {
@@ -257,7 +257,7 @@ final class InboundLane implements AskPage.Lane {
 
   /** The result must be the one in the table of outcomes. */
   @Override
-  public void answer(int askId, Result result, Frame.Source source, Room.Share share) {
+  public void answer(int askId, Result result, Frame.Source source, CallBudget.Share share) {
     link.answer(id, askId, source, result, share);
     if (holdsForRound(false)) {
       rounds().weigh(HeldAnswers.bytesOf(result));
@@ -401,7 +401,7 @@ final class InboundLane implements AskPage.Lane {
 
   private final class Ask extends Waiter {
     private final int id;
-    private final Room.Share share;
+    private final CallBudget.Share share;
     private @Nullable Interest interest;
     private final QuestionMemory ownQuestion = questionMemory;
     private final CallKey key;
@@ -414,7 +414,7 @@ final class InboundLane implements AskPage.Lane {
 
     private int heldBytes;
 
-    Ask(int id, Room.Share share, CallKey key, Question.Size cap) {
+    Ask(int id, CallBudget.Share share, CallKey key, Question.Size cap) {
       this.cap = cap;
       this.key = key;
       this.id = id;

@@ -35,7 +35,7 @@ final class NamespaceAccess implements PackVerdicts.Place {
 
   private final AnswerServices services;
   private final StatementContext statement;
-  private final Room.Share share;
+  private final CallBudget.Share share;
 
   private final long startedAtMillis;
   private long neededUntilMillis;
@@ -43,7 +43,7 @@ final class NamespaceAccess implements PackVerdicts.Place {
   private @Nullable CompletableFuture<VectorSpace> namedVectorSpace;
 
   NamespaceAccess(
-      AnswerServices services, StatementContext statement, Room.Share share, Model model) {
+      AnswerServices services, StatementContext statement, CallBudget.Share share, Model model) {
     this.services = services;
     this.statement = statement;
     this.share = share;

@@ -24,7 +24,7 @@ record OwnedSite(
     SearchPages searches,
     Precedent precedent,
     @Nullable SiteSurvey survey,
-    Room.Share share,
+    CallBudget.Share share,
     Rounds rounds,
     boolean takesOthersAnswers,
     LongConsumer fed,

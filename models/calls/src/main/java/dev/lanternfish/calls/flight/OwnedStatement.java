@@ -62,7 +62,7 @@ final class OwnedStatement implements Account.Spender {
 
   private final Services services;
   private final Account account;
-  private final Room.Share share;
+  private final CallBudget.Share share;
   private final Rounds rounds;
   private final Runnable onEnd;
   private final Map<CallSite, OwnedSite> sites = new LinkedHashMap<>();
@@ -72,7 +72,7 @@ final class OwnedStatement implements Account.Spender {
   private @Nullable SqlException failure;
   private long fedAt;
 
-  OwnedStatement(Services services, Account account, Room.Share share, Runnable onEnd) {
+  OwnedStatement(Services services, Account account, CallBudget.Share share, Runnable onEnd) {
     this.services = services;
     this.account = account;
     this.share = share;
@@ -170,7 +170,7 @@ final class OwnedStatement implements Account.Spender {
     lanes.forEach(InboundLane::detach);
     lanes.clear();
     answers.values().forEach(each -> each.searches.close());
-    sites.values().forEach(site -> site.queue().close(Flight::heirOf));
+    sites.values().forEach(site -> site.queue().close(InFlightCall::heirOf));
     onEnd.run();
   }
 

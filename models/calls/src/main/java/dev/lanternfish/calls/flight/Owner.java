@@ -46,12 +46,12 @@ public final class Owner {
   private final Flusher flusher;
   private final Parts parts;
   private final Accounts accounts;
-  private final Room room;
+  private final CallBudget room;
   private final OwnedStatement.Services services;
   private final Map<Link, AskerLink> links = new HashMap<>();
   private final Map<StatementContext, OwnedStatement> statements = new LinkedHashMap<>();
-  private final Flight.Table flights = new Flight.Table(true);
-  private final Flight.Table substitutions = new Flight.Table(false);
+  private final InFlightCall.Table flights = new InFlightCall.Table(true);
+  private final InFlightCall.Table substitutions = new InFlightCall.Table(false);
   private final Map<List<Object>, RemoteModel> remoteModels =
       CacheBuilder.newBuilder()
           .maximumSize(REMEMBERED_MODELS)
@@ -82,7 +82,7 @@ public final class Owner {
     this.accounts = accounts;
     cluster.membership().watch(Resource.PROCESSOR, loop);
     resources.storage().pursues(flights.byKey);
-    room = new Room(resources.memoryBytes(), resources.spool());
+    room = new CallBudget(resources.memoryBytes(), resources.spool());
     services =
         new OwnedStatement.Services(
             loop,
@@ -189,7 +189,7 @@ public final class Owner {
     if (open.advance() instanceof Advance advance) {
       accounts.accept(advance, open.statement(), open.site());
     }
-    Flight.Table table = open.substitute() ? substitutions : flights;
+    InFlightCall.Table table = open.substitute() ? substitutions : flights;
     link.lanes.put(open.lane(), new InboundLane(open, link, table, loop, flusher));
   }
 

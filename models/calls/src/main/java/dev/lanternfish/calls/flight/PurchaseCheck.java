@@ -24,7 +24,7 @@ final class PurchaseCheck implements Search.Reader, Interest.Check {
 
   private static final long LOOK_AGAIN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  private final Flight flight;
+  private final InFlightCall flight;
   private final OwnedSite site;
   private final Interest call;
 
@@ -32,11 +32,12 @@ final class PurchaseCheck implements Search.Reader, Interest.Check {
   private final @Nullable Result offer;
 
   /** As its look-up began, which may miss an answer that this one stores meanwhile. */
-  private @Nullable Flight twin;
+  private @Nullable InFlightCall twin;
 
   private boolean searching;
 
-  private PurchaseCheck(Flight flight, OwnedSite site, Prompt prompt, @Nullable Result offer) {
+  private PurchaseCheck(
+      InFlightCall flight, OwnedSite site, Prompt prompt, @Nullable Result offer) {
     this.offer = offer;
     this.flight = flight;
     this.site = site;
@@ -45,7 +46,7 @@ final class PurchaseCheck implements Search.Reader, Interest.Check {
 
   /** Adds an ask to a flight. The site's first starts a check. */
   static Interest join(
-      Flight flight, OwnedSite site, Prompt prompt, Waiter waiter, @Nullable Result offer) {
+      InFlightCall flight, OwnedSite site, Prompt prompt, Waiter waiter, @Nullable Result offer) {
     if (flight.interestOf(site, prompt) instanceof Interest earlier) {
       earlier.add(waiter);
       return earlier;
@@ -146,7 +147,7 @@ final class PurchaseCheck implements Search.Reader, Interest.Check {
       call.giveBack();
     } else if (twin != null && twin.value() != null) {
       lookUp(0);
-    } else if (awaitedBuyer() instanceof Flight buyer) {
+    } else if (awaitedBuyer() instanceof InFlightCall buyer) {
       lookAgainAfter(buyer);
     } else if (failed != null) {
       flight.submit(inCommon());
@@ -201,7 +202,7 @@ final class PurchaseCheck implements Search.Reader, Interest.Check {
     return AnswerScope.sharedKey(call.prompt().model(), site.answers().statement, flight.key());
   }
 
-  private @Nullable Flight awaitedBuyer() {
+  private @Nullable InFlightCall awaitedBuyer() {
     return flight.isSubmitted() || !mayWait() || !site.takesOthersAnswers()
         ? null
         : flight.table.buyerOf(inCommon(), flight);
@@ -211,7 +212,7 @@ final class PurchaseCheck implements Search.Reader, Interest.Check {
     return flight.loop.nanos() - flight.lookedUpAt() < LONGEST_WAIT_FOR_ANOTHER_NANOS;
   }
 
-  private void lookAgainAfter(Flight buyer) {
+  private void lookAgainAfter(InFlightCall buyer) {
     flight.loop.schedule(
         () -> {
           if (call.state() == Call.State.NEW && buyer.isBuying() && mayWait()) {

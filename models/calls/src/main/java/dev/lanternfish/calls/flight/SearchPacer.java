@@ -12,14 +12,14 @@ final class SearchPacer implements Flusher.Flushable {
   private static final int MOST_SEARCHES = 16_384;
 
   private final Flusher flusher;
-  private final Room.Share share;
+  private final CallBudget.Share share;
   private final Deque<Runnable> held = new ArrayDeque<>();
   private int queued;
   private int searching;
   private int mostSearching = FIRST_SEARCHES;
   private int largestValue = 1;
 
-  SearchPacer(Flusher flusher, Room.Share share) {
+  SearchPacer(Flusher flusher, CallBudget.Share share) {
     this.flusher = flusher;
     this.share = share;
   }
@@ -63,7 +63,7 @@ final class SearchPacer implements Flusher.Flushable {
     mostSearching =
         Math.min(
             mostSearching + searches,
-            Math.clamp(Room.ANSWER_BYTES / largestValue, 1, MOST_SEARCHES));
+            Math.clamp(CallBudget.ANSWER_BYTES / largestValue, 1, MOST_SEARCHES));
     if (!held.isEmpty()) {
       flusher.schedule(this, held.size(), queued);
     }

@@ -49,7 +49,7 @@ final class StatementAnswers {
   private long awaitedStoreAt = Long.MIN_VALUE / 2;
 
   StatementAnswers(
-      AnswerServices services, StatementContext statement, Room.Share share, Model model) {
+      AnswerServices services, StatementContext statement, CallBudget.Share share, Model model) {
     this.services = services;
     this.statement = statement;
     this.model = model;

@@ -33,8 +33,8 @@ public final class InputReader {
 
   private final LocationFiles files;
   private final Executor threads;
-  private final ReadRoom forDigests;
-  private final ReadRoom forRequests;
+  private final ReadBudget forDigests;
+  private final ReadBudget forRequests;
 
   /**
    * @param threads may block
@@ -42,8 +42,8 @@ public final class InputReader {
   public InputReader(LocationFiles files, Executor threads, long memoryBytes) {
     this.files = files;
     this.threads = threads;
-    forDigests = new ReadRoom(memoryBytes / 3);
-    forRequests = new ReadRoom(memoryBytes - memoryBytes / 3);
+    forDigests = new ReadBudget(memoryBytes / 3);
+    forRequests = new ReadBudget(memoryBytes - memoryBytes / 3);
   }
 
   /**

@@ -97,14 +97,14 @@ public final class CentralTables {
 
   private final class Kept implements StatementOutcomes {
     final Epoch epoch = Epoch.central(loop.random());
-    private final Map<Long, Home> byNamespace = new HashMap<>();
+    private final Map<Long, OutcomeShardHost> byNamespace = new HashMap<>();
 
-    Home home(long namespace) {
+    OutcomeShardHost home(long namespace) {
       return byNamespace.computeIfAbsent(
           namespace,
           _ -> {
             String prefix = OutcomeStorage.prefix(null, namespace, epoch.id());
-            return new Home(
+            return new OutcomeShardHost(
                 new Messages.HomeId(epoch.id(), rpc.self(), 0, namespace, prefix, 0), resources);
           });
     }
@@ -135,7 +135,7 @@ public final class CentralTables {
       byEpoch.remove(epoch.id());
       loop.execute(
           () -> {
-            for (Home home : byNamespace.values()) {
+            for (OutcomeShardHost home : byNamespace.values()) {
               home.close();
               resources.storage().deleteIfTemporary(home.saved());
             }

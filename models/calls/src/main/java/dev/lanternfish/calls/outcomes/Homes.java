@@ -91,7 +91,7 @@ public final class Homes {
   }
 
   private void completeIfVacant(CompletableFuture<Void> done) {
-    boolean vacant = allHomes().allMatch(Home::isVacant);
+    boolean vacant = allHomes().allMatch(OutcomeShardHost::isVacant);
     // The pause also lets the reply to the last hand-over leave.
     services
         .loop()
@@ -99,7 +99,7 @@ public final class Homes {
             vacant ? () -> done.complete(null) : () -> completeIfVacant(done), DRAIN_CHECK_EVERY);
   }
 
-  private Stream<Home> allHomes() {
+  private Stream<OutcomeShardHost> allHomes() {
     return byCoordinator.values().stream().flatMap(each -> each.homes.values().stream());
   }
 
@@ -110,7 +110,7 @@ public final class Homes {
   private final class OfCoordinator {
     final long life = services.loop().random().nextLong();
     final Map<Messages.TableId, OutcomeTable> tables = new LinkedHashMap<>();
-    final Map<Long, Home> homes = new LinkedHashMap<>();
+    final Map<Long, OutcomeShardHost> homes = new LinkedHashMap<>();
     private final String name;
     private int silentSweeps;
 
@@ -118,12 +118,12 @@ public final class Homes {
       this.name = name;
     }
 
-    Home home(Messages.HomeId id) {
-      return homes.computeIfAbsent(id.id(), _ -> new Home(id, services.resources()));
+    OutcomeShardHost home(Messages.HomeId id) {
+      return homes.computeIfAbsent(id.id(), _ -> new OutcomeShardHost(id, services.resources()));
     }
 
-    Home take(Messages.Own grant) {
-      Home home = home(grant.home());
+    OutcomeShardHost take(Messages.Own grant) {
+      OutcomeShardHost home = home(grant.home());
       home.take(grant, allHomes());
       return home;
     }
@@ -132,7 +132,7 @@ public final class Homes {
       if (silentSweeps++ >= SILENT_SWEEPS_ALLOWED || (tables.isEmpty() && homes.isEmpty())) {
         byCoordinator.remove(name);
         tables.values().forEach(OutcomeTable::close);
-        homes.values().forEach(Home::close);
+        homes.values().forEach(OutcomeShardHost::close);
         return;
       }
       Set<Long> ids = new HashSet<>(homes.keySet());
@@ -150,7 +150,7 @@ public final class Homes {
         }
       }
       for (long id : ended) {
-        if (homes.remove(id) instanceof Home home) {
+        if (homes.remove(id) instanceof OutcomeShardHost home) {
           home.close();
           services.resources().storage().deleteIfTemporary(home.saved());
         }

@@ -41,14 +41,14 @@ public final class OutcomeTable implements Flusher.Flushable {
   private final HomeServices services;
 
   /** Gives a grant to its home, and returns that. */
-  private final Function<Messages.Own, Home> homes;
+  private final Function<Messages.Own, OutcomeShardHost> homes;
 
   private final Map<Integer, Peer> otherHomes = new HashMap<>();
   private final ListMultimap<Peer, Pending> unsent = ArrayListMultimap.create();
   private List<Pending> homeless = new ArrayList<>();
 
   /** Null until the coordinator has confirmed it in this epoch. */
-  private @Nullable Home home;
+  private @Nullable OutcomeShardHost home;
 
   private boolean claiming;
 
@@ -58,7 +58,10 @@ public final class OutcomeTable implements Flusher.Flushable {
   private @Nullable CompletionException ended;
 
   OutcomeTable(
-      Messages.TableId id, long life, HomeServices services, Function<Messages.Own, Home> homes) {
+      Messages.TableId id,
+      long life,
+      HomeServices services,
+      Function<Messages.Own, OutcomeShardHost> homes) {
     this.id = id;
     this.life = life;
     this.services = services;
@@ -73,13 +76,14 @@ public final class OutcomeTable implements Flusher.Flushable {
 
   /** True if this is now the call's one outcome. Otherwise only {@link #enter} can say which is. */
   public boolean tryEnter(OutcomeKey key, Result result) {
-    return readyHome(key.shard()) instanceof Home ready
+    return readyHome(key.shard()) instanceof OutcomeShardHost ready
         && ready.enterOrFind(key, Outcome.of(result)) == null;
   }
 
   /** True if the call has no outcome yet. Otherwise only {@link #find} can say. */
   public boolean surelyLacks(OutcomeKey key) {
-    return readyHome(key.shard()) instanceof Home ready && ready.enterOrFind(key, null) == null;
+    return readyHome(key.shard()) instanceof OutcomeShardHost ready
+        && ready.enterOrFind(key, null) == null;
   }
 
   /** Brings the entries of the first so many keys into the processor's cache, all at once. */
@@ -89,7 +93,7 @@ public final class OutcomeTable implements Flusher.Flushable {
     }
   }
 
-  private @Nullable Home readyHome(int shard) {
+  private @Nullable OutcomeShardHost readyHome(int shard) {
     return !isClosed()
             && home != null
             && home.loadOf(shard) instanceof CompletableFuture<Void> load

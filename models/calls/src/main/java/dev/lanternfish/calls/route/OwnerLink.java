@@ -18,7 +18,7 @@ import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /** The lanes from this node to one owner. */
-final class OwnerLink implements Lane.Wire, Flusher.Flushable {
+final class OwnerLink implements CallStream.Wire, Flusher.Flushable {
   /** Counted in checks and not by the clock, so that a pause of this node condemns no owner. */
   private static final int SILENT_CHECKS_ALLOWED = 10;
 
@@ -28,8 +28,8 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
   private final Loop loop;
   private final Flusher flusher;
   private final Outbox outbox;
-  private final Map<Integer, Lane> lanes = new LinkedHashMap<>();
-  private final SequencedSet<Lane> ready = new LinkedHashSet<>();
+  private final Map<Integer, CallStream> lanes = new LinkedHashMap<>();
+  private final SequencedSet<CallStream> ready = new LinkedHashSet<>();
   private int lastLane;
   private int silentChecks;
   private boolean blocked;
@@ -42,14 +42,14 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
     outbox = new Outbox(sending);
   }
 
-  Lane open(
+  CallStream open(
       StatementContext statement,
       long epoch,
       CallSite site,
-      Lane.Client client,
+      CallStream.Client client,
       boolean substitute,
       @Nullable Advance advance) {
-    Lane lane = new Lane(++lastLane, site, client, this, substitute);
+    CallStream lane = new CallStream(++lastLane, site, client, this, substitute);
     lanes.put(lane.id, lane);
     send(new Frame.Open(lane.id, epoch, statement, site, substitute, advance));
     return lane;
@@ -61,7 +61,7 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
   }
 
   @Override
-  public void close(Lane lane) {
+  public void close(CallStream lane) {
     lanes.remove(lane.id);
     ready.remove(lane);
     outbox.add(new Frame.Close(lane.id));
@@ -72,18 +72,18 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
     }
   }
 
-  List<Lane> lanes() {
+  List<CallStream> lanes() {
     return List.copyOf(lanes.values());
   }
 
   @Override
-  public void schedule(Lane lane, int held, int open) {
+  public void schedule(CallStream lane, int held, int open) {
     ready.add(lane);
     flusher.schedule(this, held, open);
   }
 
   @Override
-  public void ready(Lane lane) {
+  public void ready(CallStream lane) {
     ready.add(lane);
   }
 
@@ -106,7 +106,7 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
   @Override
   public void flush() {
     while (!ready.isEmpty() && sending.isWritable()) {
-      Lane lane = ready.removeFirst();
+      CallStream lane = ready.removeFirst();
       if (lane.write()) {
         ready.add(lane);
       }
@@ -132,13 +132,13 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
     } else if (frame instanceof Frame.Pong) {
       pulse.ponged();
     } else if (frame instanceof Frame.ToLane toLane
-        && lanes.get(toLane.lane()) instanceof Lane lane) {
+        && lanes.get(toLane.lane()) instanceof CallStream lane) {
       lane.receive(toLane);
     }
   }
 
   private void receive(Frame.Answers answers) {
-    Lane lane = null;
+    CallStream lane = null;
     for (int i = 0; i < answers.count(); i++) {
       if (lane == null || lane.id != answers.lanes()[i]) {
         lane = lanes.get(answers.lanes()[i]);
@@ -158,7 +158,7 @@ final class OwnerLink implements Lane.Wire, Flusher.Flushable {
     } else if (silentChecks > 1) {
       ping();
     }
-    lanes.values().forEach(Lane::widen);
+    lanes.values().forEach(CallStream::widen);
   }
 
   void ping() {

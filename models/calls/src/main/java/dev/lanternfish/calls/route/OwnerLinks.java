@@ -187,7 +187,7 @@ final class OwnerLinks {
 
   private void lost(Peer owner, OwnerLink link) {
     links.remove(owner, link);
-    List<Lane> lanes = link.lanes();
+    List<CallStream> lanes = link.lanes();
     if (!lanes.isEmpty()) {
       routes.avoid(owner);
     }
@@ -200,7 +200,7 @@ final class OwnerLinks {
   }
 
   private void hedgeAll() {
-    links.values().forEach(link -> link.lanes().forEach(Lane::hedgeAll));
+    links.values().forEach(link -> link.lanes().forEach(CallStream::hedgeAll));
     loop.schedule(this::hedgeAll, CHECK_EVERY.toNanos());
   }
 
@@ -244,11 +244,11 @@ final class OwnerLinks {
    * Their new owners ask it about the requests that it has open.
    */
   private void moveStrays(OwnerLink link) {
-    if (membership.isSlow(link.owner()) && link.lanes().stream().anyMatch(Lane::hasStrays)) {
+    if (membership.isSlow(link.owner()) && link.lanes().stream().anyMatch(CallStream::hasStrays)) {
       link.link.close();
       return;
     }
-    for (Lane lane : link.lanes()) {
+    for (CallStream lane : link.lanes()) {
       strays |= lane.recallStrays();
     }
   }

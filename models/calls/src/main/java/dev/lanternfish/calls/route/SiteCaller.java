@@ -44,7 +44,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One task's calls at one call site, spread over a lane to each owner. */
-final class SiteCaller implements Lane.Client {
+final class SiteCaller implements CallStream.Client {
   /** How long an interactive statement waits for an owner. A job waits for ever. */
   private static final long PATIENCE = SECONDS.toNanos(10);
 
@@ -107,8 +107,8 @@ final class SiteCaller implements Lane.Client {
   private volatile boolean hasHotAnswers;
 
   // Only the loop touches the rest.
-  private final Map<Lane.Wire, Lane> lanes = new LinkedHashMap<>();
-  private final @Nullable Lane[] laneByShard = new Lane[ShardAssignment.SHARDS];
+  private final Map<CallStream.Wire, CallStream> lanes = new LinkedHashMap<>();
+  private final @Nullable CallStream[] laneByShard = new CallStream[ShardAssignment.SHARDS];
   private final DecodedAnswers decoded = new DecodedAnswers();
   private int routesVersion;
   private final Set<Peer> lapsedOwners = new HashSet<>();
@@ -238,7 +238,7 @@ final class SiteCaller implements Lane.Client {
       call.fail(failure);
       return;
     }
-    if (knownLane(call.key.shard()) instanceof Lane lane) {
+    if (knownLane(call.key.shard()) instanceof CallStream lane) {
       lane.add(call);
       reviewQueuesSoon();
       return;
@@ -247,7 +247,7 @@ final class SiteCaller implements Lane.Client {
     if (link == null) {
       keepUnrouted(call);
     } else if (substitutes == null || !substitutes.tryTake(call, link)) {
-      Lane lane = lanes.computeIfAbsent(link, _ -> openLane(link));
+      CallStream lane = lanes.computeIfAbsent(link, _ -> openLane(link));
       laneByShard[call.key.shard()] = lane;
       lane.add(call);
       reviewQueuesSoon();
@@ -255,7 +255,7 @@ final class SiteCaller implements Lane.Client {
   }
 
   /** Null unless the shard's calls go straight to a lane that an earlier one has found. */
-  private @Nullable Lane knownLane(int shard) {
+  private @Nullable CallStream knownLane(int shard) {
     if (routesVersion != services.owners().routesVersion()) {
       routesVersion = services.owners().routesVersion();
       Arrays.fill(laneByShard, null);
@@ -287,7 +287,7 @@ final class SiteCaller implements Lane.Client {
     }
   }
 
-  private Lane openLane(OwnerLink owner) {
+  private CallStream openLane(OwnerLink owner) {
     services.accounts().asks(statement, owner.link.peer());
     if (substitutes != null && lanes.isEmpty()) {
       // A late owner shows only beside others.
@@ -298,20 +298,20 @@ final class SiteCaller implements Lane.Client {
   }
 
   @Override
-  public boolean belongs(PendingCall call, Lane lane) {
+  public boolean belongs(PendingCall call, CallStream lane) {
     return lane.substitute
         ? requireNonNull(substitutes).mayKeepCalls(lane)
         : ownerOf(call) == lane.wire;
   }
 
   @Override
-  public boolean givesUpOnLookUp(PendingCall call, Lane lane, int millis) {
+  public boolean givesUpOnLookUp(PendingCall call, CallStream lane, int millis) {
     return substitutes != null
         && substitutes.mayTakeHeld(call, lane.wire.owner(), millis, asked.get());
   }
 
   @Override
-  public void late(Lane lane) {
+  public void late(CallStream lane) {
     if (substitutes != null) {
       substitutes.relieve(lane);
     }
@@ -355,7 +355,7 @@ final class SiteCaller implements Lane.Client {
   }
 
   @Override
-  public void lapsed(Lane lane) {
+  public void lapsed(CallStream lane) {
     if (!lapsedOwners.add(lane.wire.owner())) {
       services.owners().complainOf(lane.wire.owner());
     }
@@ -388,7 +388,7 @@ final class SiteCaller implements Lane.Client {
 
   /** Whatever was sent on the lane is asked again elsewhere. */
   @Override
-  public void lost(Lane lane) {
+  public void lost(CallStream lane) {
     (lane.substitute ? requireNonNull(substitutes).lanes() : lanes.values()).remove(lane);
     lane.drain().forEach(this::route);
   }
@@ -462,7 +462,7 @@ final class SiteCaller implements Lane.Client {
   }
 
   void hedgeAll() {
-    lanes.values().forEach(Lane::hedgeAll);
+    lanes.values().forEach(CallStream::hedgeAll);
   }
 
   /** The task has failed. */
@@ -470,10 +470,11 @@ final class SiteCaller implements Lane.Client {
     endStall();
     List<PendingCall> calls = unrouted;
     unrouted = new ArrayList<>();
-    for (Collection<Lane> open :
+    for (Collection<CallStream> open :
         List.of(
-            lanes.values(), substitutes == null ? new ArrayList<Lane>() : substitutes.lanes())) {
-      for (Lane lane : open) {
+            lanes.values(),
+            substitutes == null ? new ArrayList<CallStream>() : substitutes.lanes())) {
+      for (CallStream lane : open) {
         lane.wire.close(lane);
         calls.addAll(lane.drain());
       }

@@ -46,8 +46,8 @@ final class Substitutes {
   private final CallSite site;
   private final long epoch;
   private final HitRate hitRate;
-  private final Lane.Client client;
-  private final Map<Lane.Wire, Lane> lanes = new LinkedHashMap<>();
+  private final CallStream.Client client;
+  private final Map<CallStream.Wire, CallStream> lanes = new LinkedHashMap<>();
   private final List<PendingCall> undecided = new ArrayList<>();
   private boolean knowsHitRate;
   private int taken;
@@ -62,7 +62,7 @@ final class Substitutes {
       CallSite site,
       long epoch,
       HitRate hitRate,
-      Lane.Client client) {
+      CallStream.Client client) {
     this.hitRate = hitRate;
     this.owners = owners;
     this.accounts = accounts;
@@ -161,14 +161,14 @@ final class Substitutes {
     return null;
   }
 
-  private Lane open(OwnerLink substitute) {
+  private CallStream open(OwnerLink substitute) {
     accounts.asks(statement, substitute.owner());
     return substitute.open(
         statement, epoch, site, client, true, accounts.advanceFor(statement, site));
   }
 
   /** Moves the calls of a lane whose worker is late, as far as there are hedges for them. */
-  void relieve(Lane late) {
+  void relieve(CallStream late) {
     late.rerouteUnsent();
     int wanted = movable(late).size();
     if (wanted == 0 || awaitsHedges) {
@@ -189,7 +189,7 @@ final class Substitutes {
             loop);
   }
 
-  private List<PendingCall> movable(Lane lane) {
+  private List<PendingCall> movable(CallStream lane) {
     return owners.isLate(lane.wire.owner()) && hitRate.isLow()
         ? lane.sent().stream()
             .filter(call -> substituteFor(call) != null)
@@ -199,12 +199,12 @@ final class Substitutes {
   }
 
   /** A worker that owns no shard has no permits either. */
-  boolean mayKeepCalls(Lane lane) {
+  boolean mayKeepCalls(CallStream lane) {
     return owners.ownersOf(site.model().pool()).contains(lane.wire.owner());
   }
 
   /** Removing one from this view forgets it. */
-  Collection<Lane> lanes() {
+  Collection<CallStream> lanes() {
     return lanes.values();
   }
 }

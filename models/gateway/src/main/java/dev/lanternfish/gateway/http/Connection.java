@@ -24,7 +24,7 @@ interface Connection {
 
     Habits habits();
 
-    ReplyRoom room();
+    ReplyBudget room();
   }
 
   /** How many more requests the gateway lets it carry. */

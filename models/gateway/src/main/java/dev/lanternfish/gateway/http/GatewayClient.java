@@ -60,7 +60,7 @@ public final class GatewayClient implements AutoCloseable {
   private final Connector connector;
   private final Habits habits;
   private final ReplyReaders readers;
-  private final ReplyRoom room = new ReplyRoom();
+  private final ReplyBudget room = new ReplyBudget();
   private final Reconnects reconnects = new Reconnects();
   private final FailureRuns failures = new FailureRuns();
   private final Duration timeout;
@@ -426,7 +426,7 @@ public final class GatewayClient implements AutoCloseable {
     }
 
     @Override
-    public ReplyRoom room() {
+    public ReplyBudget room() {
       return room;
     }
 

@@ -38,7 +38,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Http2Connection extends Http2FrameAdapter implements Connection {
   /**
-   * For the connection. Each stream keeps the default 64 kB until the {@link ReplyRoom} admits it.
+   * For the connection. Each stream keeps the default 64 kB until the {@link ReplyBudget} admits
+   * it.
    */
   private static final int RECEIVE_WINDOW = 1 << 30;
 

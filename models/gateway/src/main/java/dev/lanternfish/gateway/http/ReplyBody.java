@@ -12,7 +12,7 @@ final class ReplyBody {
   /** What a reply that does not state its length is taken to need. */
   private static final int USUAL_LARGE_BYTES = 2 << 20;
 
-  private final ReplyRoom room;
+  private final ReplyBudget room;
   private final long expectedBytes;
   private final Runnable proceed;
   private final List<byte[]> pieces = new ArrayList<>(1);
@@ -21,7 +21,7 @@ final class ReplyBody {
   private long held;
 
   /** {@code proceed} runs when a reply that had to wait may be read on. */
-  ReplyBody(ReplyRoom room, @Nullable Integer length, int maxBytes, Runnable proceed) {
+  ReplyBody(ReplyBudget room, @Nullable Integer length, int maxBytes, Runnable proceed) {
     this.room = room;
     this.proceed = proceed;
     expectedBytes = Math.clamp(length == null ? USUAL_LARGE_BYTES : length, 1, maxBytes);
@@ -39,7 +39,7 @@ final class ReplyBody {
   void add(ByteBuf piece) {
     size += piece.readableBytes();
     pieces.add(ByteBufUtil.getBytes(piece));
-    if (size > ReplyRoom.FREE_BYTES && !waiting && held == 0) {
+    if (size > ReplyBudget.FREE_BYTES && !waiting && held == 0) {
       waiting = true;
       room.request(this, expectedBytes, proceed);
     }

@@ -160,12 +160,13 @@ class ConnectionsTest extends ClientFixture {
 
   @Test
   void theRoomAdmitsOnlyWhatFits() {
-    ReplyRoom room = new ReplyRoom();
+    ReplyBudget room = new ReplyBudget();
     List<ReplyBody> bodies =
-        Stream.generate(() -> new ReplyBody(room, ReplyRoom.BYTES / 2, ReplyRoom.BYTES, () -> {}))
+        Stream.generate(
+                () -> new ReplyBody(room, ReplyBudget.BYTES / 2, ReplyBudget.BYTES, () -> {}))
             .limit(4)
             .toList();
-    bodies.forEach(body -> body.add(Unpooled.wrappedBuffer(new byte[ReplyRoom.FREE_BYTES + 1])));
+    bodies.forEach(body -> body.add(Unpooled.wrappedBuffer(new byte[ReplyBudget.FREE_BYTES + 1])));
     assertThat(bodies).map(ReplyBody::isWaiting).containsExactly(false, false, true, true);
 
     bodies.get(2).discard();

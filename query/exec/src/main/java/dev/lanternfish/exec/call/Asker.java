@@ -46,7 +46,7 @@ final class Asker {
 
   private final ModelCaller caller;
   private final Backlogs backlogs;
-  private final Route route;
+  private final CompiledSteps route;
   private final Inbox inbox;
   private final Spool spool;
   private final DiskBuffer disk;
@@ -58,7 +58,7 @@ final class Asker {
   Asker(
       ModelCaller caller,
       Backlogs backlogs,
-      Route route,
+      CompiledSteps route,
       Inbox inbox,
       Spool spool,
       DiskBuffer disk,
@@ -78,7 +78,7 @@ final class Asker {
   }
 
   /** Sends rows to a stop. */
-  Asked ask(Route.Stop stop, Page wide, List<WaitingRow> rows, boolean spoolLongRows) {
+  Asked ask(CompiledSteps.Stop stop, Page wide, List<WaitingRow> rows, boolean spoolLongRows) {
     Column[] columns = new Column[stop.questions().size()];
     Arrays.setAll(columns, i -> new Column(i, stop.questions().get(i), wide));
     for (WaitingRow row : rows) {
@@ -216,7 +216,7 @@ final class Asker {
       if (row.hashes != null) {
         row.hashes[index] = text instanceof Slice bytes ? XxHash64.hash(bytes) : text.hashCode();
       }
-      long textBytes = AnswerRoom.sizeOf(text);
+      long textBytes = AnswerReservation.sizeOf(text);
       // A group's texts stay in memory. Others are the caller's, which counts those that do.
       row.bytes += text instanceof Slice ? textBytes / DISK_BYTES_PER_BYTE : textBytes;
       row.bytes += COPIES_OF_AN_ARGUMENT * newArgumentBytes(values);
@@ -239,7 +239,7 @@ final class Asker {
     private long newArgumentBytes(List<Object> values) {
       for (int i = 1; i < values.size(); i++) {
         if (lastAsked.isEmpty() || !Objects.equals(values.get(i), lastAsked.get(i))) {
-          return values.stream().skip(1).mapToLong(AnswerRoom::sizeOf).sum();
+          return values.stream().skip(1).mapToLong(AnswerReservation::sizeOf).sum();
         }
       }
       return 0;

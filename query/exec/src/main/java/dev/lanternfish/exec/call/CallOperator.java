@@ -68,7 +68,7 @@ final class CallOperator implements Operator {
   private final GateFailures.@Nullable Listener gate;
   private final Reservation memory;
   private final long maxBytes;
-  private final Route route;
+  private final CompiledSteps route;
   private final CompletableFuture<Void> ready;
   private final Inbox inbox = new Inbox();
   private final Asker asker;
@@ -122,7 +122,7 @@ final class CallOperator implements Operator {
     maxBytes =
         Math.max(
             MINIMUM_BYTES, (long) (context.task().memory().poolBytes() * MAX_POOL_SHARE / drivers));
-    route = new Route(node, context.statement(), environment.proxies());
+    route = new CompiledSteps(node, context.statement(), environment.proxies());
     errors =
         new ErrorPolicy(
             route, counters, settings.failuresBecomeNull(), !node.keepOrder() && gate == null);
@@ -318,7 +318,7 @@ final class CallOperator implements Operator {
     if (answered.isEmpty()) {
       return false;
     }
-    Map<Route.Stop, List<WaitingRow>> byStop = new IdentityHashMap<>();
+    Map<CompiledSteps.Stop, List<WaitingRow>> byStop = new IdentityHashMap<>();
     for (WaitingRow row : answered) {
       byStop.computeIfAbsent(requireNonNull(row.stop), _ -> new ArrayList<>()).add(row);
     }
@@ -344,7 +344,7 @@ final class CallOperator implements Operator {
   }
 
   /** A trial ends with its failure, so its row reaches no later call. */
-  private void setAside(Route.Stop stop, List<WaitingRow> failed) {
+  private void setAside(CompiledSteps.Stop stop, List<WaitingRow> failed) {
     if (gate != null) {
       passFailures(gate, route.rebuild(stop, failed), failed);
       decide(failed, WaitingRow.Fate.DROPPED);
@@ -353,7 +353,7 @@ final class CallOperator implements Operator {
     }
   }
 
-  private void judge(Route.Stop stop, Page wide, List<WaitingRow> rows) {
+  private void judge(CompiledSteps.Stop stop, Page wide, List<WaitingRow> rows) {
     if (gate != null) {
       passFailures(gate, wide, rows);
     }
@@ -395,7 +395,7 @@ final class CallOperator implements Operator {
   }
 
   /** Moves rows on from a stop, in such numbers that their next arguments fit. */
-  private void leave(Route.Stop stop, Page wide, List<WaitingRow> rows) {
+  private void leave(CompiledSteps.Stop stop, Page wide, List<WaitingRow> rows) {
     boolean isLast = stop.done().cardinality() == node.steps().size();
     for (int from = 0; from < rows.size(); ) {
       int left = rows.size() - from;
@@ -406,7 +406,7 @@ final class CallOperator implements Operator {
   }
 
   private void moveOn(BitSet done, Page wide, List<WaitingRow> rows) {
-    Route.Stop stop = route.next(done);
+    CompiledSteps.Stop stop = route.next(done);
     if (stop == null) {
       decide(rows, WaitingRow.Fate.KEPT);
       exit.keep(wide, rows);

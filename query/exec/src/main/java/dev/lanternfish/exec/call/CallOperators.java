@@ -43,7 +43,7 @@ public final class CallOperators implements OperatorPlanner {
     ClientDemand demand = environment.demand().apply(call);
     Pipeline input = planner.plan(call.input());
     if (demand.rows() == Limit.ALL && isLimited(call.input())) {
-      input.then(Barrier.MINIMUM_BYTES, context -> new Barrier(context.memory()));
+      input.then(LimitBuffer.MINIMUM_BYTES, context -> new LimitBuffer(context.memory()));
     }
     Intake.Factory intake = planIntake(call, input);
     // Rows in a buffer would be hidden from the node below that counts those under way.

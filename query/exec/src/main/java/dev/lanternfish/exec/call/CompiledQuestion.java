@@ -45,8 +45,8 @@ final class CompiledQuestion {
   private final Selector arguments;
   private final List<SqlType> types;
   private final @Nullable Object[] lastOptions;
-  private final AnswerRoom room;
-  private final @Nullable Guesser guesser;
+  private final AnswerReservation room;
+  private final @Nullable ProxyClassifier guesser;
   private long answered;
 
   /**
@@ -59,8 +59,9 @@ final class CompiledQuestion {
     this.arguments = new Selector(ask.guard(), ask.arguments(), columns, statement);
     this.types = ask.arguments().stream().map(Expr::type).toList();
     this.lastOptions = new Object[types.size()];
-    this.room = new AnswerRoom(site);
-    this.guesser = site.proxy() instanceof String key ? new Guesser(site, proxies.load(key)) : null;
+    this.room = new AnswerReservation(site);
+    this.guesser =
+        site.proxy() instanceof String key ? new ProxyClassifier(site, proxies.load(key)) : null;
   }
 
   /** Done once rows can be asked about. */
@@ -81,7 +82,7 @@ final class CompiledQuestion {
     return answered;
   }
 
-  AnswerRoom room() {
+  AnswerReservation room() {
     return room;
   }
 
@@ -196,7 +197,7 @@ final class CompiledQuestion {
         answer,
         value,
         answer instanceof Answer.RowFailure failure ? describe(failure) : mark,
-        value == null ? 0 : AnswerRoom.sizeOf(value));
+        value == null ? 0 : AnswerReservation.sizeOf(value));
   }
 
   private static Block column(SqlType type, List<?> entries, int[] ids) {

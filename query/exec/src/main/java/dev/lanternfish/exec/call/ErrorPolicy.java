@@ -11,8 +11,9 @@ import java.util.List;
  *
  * @param failsAtOnce false if a row's failure is only noted on it, since it may not be needed
  */
-record ErrorPolicy(Route route, CallCounters counters, boolean givesNull, boolean failsAtOnce) {
-  void apply(Route.Stop stop, List<WaitingRow> rows) {
+record ErrorPolicy(
+    CompiledSteps route, CallCounters counters, boolean givesNull, boolean failsAtOnce) {
+  void apply(CompiledSteps.Stop stop, List<WaitingRow> rows) {
     int answers = 0;
     boolean[] hadValue = new boolean[stop.questions().size()];
     for (WaitingRow row : rows) {

@@ -13,7 +13,7 @@ sealed interface Intake permits Intake.Plain, LearnedOrder {
 
   @FunctionalInterface
   interface Factory {
-    Intake create(Route route, TaskContext task);
+    Intake create(CompiledSteps route, TaskContext task);
   }
 
   boolean needsInput();
@@ -57,11 +57,11 @@ sealed interface Intake permits Intake.Plain, LearnedOrder {
 
   /** Rows start in the order they came. */
   final class Plain implements Intake {
-    private final Route route;
+    private final CompiledSteps route;
     private @Nullable Page page;
     private int position;
 
-    Plain(Route route) {
+    Plain(CompiledSteps route) {
       this.route = route;
     }
 

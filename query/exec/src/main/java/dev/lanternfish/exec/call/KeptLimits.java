@@ -32,7 +32,7 @@ public record KeptLimits(Map<Limit, KeptRows> kept, OperatorPlanner plain)
             .map(
                 chosen ->
                     chosen.then(
-                        Barrier.MINIMUM_BYTES,
+                        LimitBuffer.MINIMUM_BYTES,
                         context -> new Leader(rows, limit.count(), context.memory())))
         : Optional.empty();
   }

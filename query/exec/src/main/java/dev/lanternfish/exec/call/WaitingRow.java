@@ -25,7 +25,7 @@ final class WaitingRow {
   final long key;
 
   Fate fate = Fate.UNDECIDED;
-  Route.@Nullable Stop stop;
+  CompiledSteps.@Nullable Stop stop;
 
   /** The columns that it needs at its stop, or once it is kept, those to put out. */
   byte[] carried = NO_COLUMNS;

@@ -85,7 +85,7 @@ public final class HtmlText implements NodeVisitor {
   }
 
   /**
-   * Tags nest as they are written. A browser's parser mends bad markup by adding to earlier
+   * Tags nest as they are written. A browser's parser repairs bad markup by adding to earlier
    * elements, which here would be gone.
    */
   private static Parser parser() {

@@ -104,7 +104,10 @@ public record StoppedByLimits(Rel plan, Estimator estimator) {
         && trials.stream().allMatch(node -> isAffordable(node, atStake));
   }
 
-  /** One written call can have a cheap copy and a dear one, and the first does not excuse both. */
+  /**
+   * One written call can have a cheap copy and an expensive one, and the first does not excuse
+   * both.
+   */
   private boolean asksMore(List<Rel> calls, List<Rel> others) {
     // The same rows may be estimated somewhat differently in two plans.
     return calls.stream().mapToDouble(this::inputs).sum()

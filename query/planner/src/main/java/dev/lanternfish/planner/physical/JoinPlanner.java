@@ -179,7 +179,7 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
         && (!hashable || !build.flow.isDistributed() || build.bytes <= Estimate.MAX_HELD_BYTES)) {
       return inOneTask(probe, build);
     }
-    // With a copy of the held side in each task, no task knows which of its rows found no partner.
+    // With a copy of the build side in each task, no task knows which of its rows found no partner.
     boolean canBroadcast =
         !EnumSet.of(JoinKind.RIGHT, JoinKind.FULL, JoinKind.RIGHT_SEMI, JoinKind.RIGHT_ANTI)
             .contains(kind);
@@ -210,7 +210,7 @@ record JoinPlanner(FlowBuilder flows, Estimator estimator, int workers, double t
   }
 
   /**
-   * Where a small held side cannot be broadcast, its keys can be. Then only the streamed rows that
+   * Where a small build side cannot be broadcast, its keys can be. Then only the streamed rows that
    * have one of them are sent on, and their scan can skip the rest.
    *
    * <pre>

@@ -27,7 +27,7 @@ import java.util.stream.IntStream;
 /**
  * Computes {@code count(DISTINCT x)} and its like over a GROUP BY x, which the workers can share.
  * Beside other calls, and in a few large groups, each distinct value gets a reading of its own, and
- * the results are joined. If the rows are dear to read, it gets a grouping set instead.
+ * the results are joined. If the rows are expensive to read, it gets a grouping set instead.
  *
  * <pre>
  * Aggregate count(DISTINCT x), sum(y)     Aggregate count(x), any_value(s) in set 0

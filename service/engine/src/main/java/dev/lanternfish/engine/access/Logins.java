@@ -225,7 +225,7 @@ public final class Logins implements Authenticator {
   private CompletableFuture<?> conclude(
       String user, String address, Optional<Boolean> verdict, String reason) {
     if (verdict.orElse(false)) {
-      // A full store must not shut out those who can mend it, so the login goes on regardless.
+      // A full store must not shut out those who can repair it, so the login goes on regardless.
       return keep(record(AuditRecord.Event.LOGIN, user, address))
           .orTimeout(SILENCE.toMillis(), TimeUnit.MILLISECONDS)
           .exceptionally(_ -> null);

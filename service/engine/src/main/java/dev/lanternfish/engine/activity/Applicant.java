@@ -2,7 +2,7 @@ package dev.lanternfish.engine.activity;
 
 import dev.lanternfish.core.statement.HeadStart;
 import dev.lanternfish.core.statement.Workload;
-import dev.lanternfish.scheduler.Demand;
+import dev.lanternfish.scheduler.ResourceUsage;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -31,7 +31,7 @@ final class Applicant {
   private final TrackedStatement tracked;
   private final CompletableFuture<Void> firstPlaced = new CompletableFuture<>();
   private State state;
-  private Demand demand = Demand.NONE;
+  private ResourceUsage demand = ResourceUsage.NONE;
   private boolean large;
 
   /** The highest load that it has had lately, or before it was held. */
@@ -46,7 +46,7 @@ final class Applicant {
   }
 
   void measure() {
-    Demand latest = tracked.demand();
+    ResourceUsage latest = tracked.demand();
     synchronized (this) {
       demand = latest;
       if (state != State.HELD) {

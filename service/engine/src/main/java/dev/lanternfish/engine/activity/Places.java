@@ -37,7 +37,7 @@ final class Places {
    * A large statement or a job.
    *
    * @param id of two, the lesser was submitted earlier, or in the same second
-   * @param load see {@link dev.lanternfish.scheduler.Demand#load}
+   * @param load see {@link dev.lanternfish.scheduler.ResourceUsage#load}
    * @param rows how many it reads, or 0 if that is not known
    * @param placed whether it has been allowed to run
    */

@@ -92,7 +92,7 @@ final class StatementRecorder {
   }
 
   /**
-   * If the store does not take it, only an administrator may read on, since they must mend that.
+   * If the store does not take it, only an administrator may read on, since they must repair that.
    */
   private CompletableFuture<?> recordStart(
       TrackedStatement tracked,

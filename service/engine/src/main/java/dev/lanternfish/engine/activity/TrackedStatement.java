@@ -18,10 +18,10 @@ import dev.lanternfish.core.model.CallStats;
 import dev.lanternfish.core.statement.Workload;
 import dev.lanternfish.pgwire.Notice;
 import dev.lanternfish.planner.PlannedQuery;
-import dev.lanternfish.scheduler.Demand;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.ExecutionStats;
-import dev.lanternfish.store.Impatience;
+import dev.lanternfish.scheduler.ResourceUsage;
+import dev.lanternfish.store.CancellableRequest;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.time.Duration;
 import java.time.Instant;
@@ -107,7 +107,7 @@ public final class TrackedStatement {
   private volatile double batchedShare;
   private volatile @Nullable String heldFor;
   private volatile boolean placed;
-  private volatile Demand ofEndedPlans = Demand.NONE;
+  private volatile ResourceUsage ofEndedPlans = ResourceUsage.NONE;
   private Progress shown;
   private long shownNanos = System.nanoTime();
   private volatile @Nullable Failure failure;
@@ -166,8 +166,8 @@ public final class TrackedStatement {
   }
 
   /** That of its running plan, with what all its plans have used. */
-  Demand demand() {
-    Demand ended = ofEndedPlans;
+  ResourceUsage demand() {
+    ResourceUsage ended = ofEndedPlans;
     return running instanceof Execution execution ? execution.demand().after(ended) : ended;
   }
 
@@ -353,7 +353,7 @@ public final class TrackedStatement {
 
   /** Runs a step whose requests to a silent store are left if the statement is cancelled. */
   public <T> T impatiently(Supplier<T> step) {
-    return Impatience.after(cancelled, step);
+    return CancellableRequest.after(cancelled, step);
   }
 
   /** Sleeps, but throws as soon as the statement is cancelled. */

@@ -3,7 +3,7 @@ package dev.lanternfish.engine.coordination;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.store.Impatience;
+import dev.lanternfish.store.CancellableRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -52,7 +52,7 @@ public final class StoppableCommit {
       }
     } catch (SqlException reason) {
       SqlException error = stop(reason);
-      if (!endsWithin(outcome, Impatience.GRACE)) {
+      if (!endsWithin(outcome, CancellableRequest.GRACE)) {
         leaving.leave(outcome, isUnknown(error));
         throw error;
       }

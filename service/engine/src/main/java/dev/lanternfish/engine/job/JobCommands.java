@@ -108,7 +108,7 @@ public final class JobCommands {
     }
     jobs.requireRoom();
     JobNotices.requireUsable(new CatalogView(store.cached()), scope.login(), notifiers);
-    try (var trial = new JobTrial(scope.services())) {
+    try (var trial = new JobDryRun(scope.services())) {
       JobDefinition definition = start(name, wanted, scope.login(), trial);
       var job = JobEntry.submitted(name, scope.login(), self(), arrived).dueIn(wanted.deadline());
       commit(
@@ -126,7 +126,7 @@ public final class JobCommands {
   }
 
   /** Gives a job its snapshot, and checks it there. */
-  private JobDefinition start(String name, JobDefinition wanted, String user, JobTrial trial) {
+  private JobDefinition start(String name, JobDefinition wanted, String user, JobDryRun trial) {
     JobDefinition definition = wanted.startingOn(trial.transaction(), InstantSource.system());
     ResolvedNames meanings = definition.check(scope, name, user, trial.transaction());
     if (meanings.createBareTemporary()
@@ -294,7 +294,8 @@ public final class JobCommands {
     // It may have committed, and must be let find out even if it could not run again.
     boolean inDoubt = new CatalogView(store.cached()).contains(OpenCommit.KEYSPACE, name);
     try (var trial =
-        new JobTrial(services, started ? JobSnapshots.begin(services, wanted) : services.begin())) {
+        new JobDryRun(
+            services, started ? JobSnapshots.begin(services, wanted) : services.begin())) {
       JobDefinition definition =
           inDoubt
               ? wanted

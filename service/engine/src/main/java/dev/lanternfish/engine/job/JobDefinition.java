@@ -173,7 +173,7 @@ public record JobDefinition(
    * their listing, and checks it there.
    */
   JobDefinition afterItsFiles(
-      Services services, JobEntry job, JobTrial trial, InstantSource clock) {
+      Services services, JobEntry job, JobDryRun trial, InstantSource clock) {
     if (!FileSources.hasNewFiles(files)) {
       return this;
     }

@@ -26,7 +26,7 @@ record PipelineCommands(StatementScope scope, Jobs jobs, Consumer<Edit> commit) 
   void run(String name) {
     scope.caller().requireCommitted("running a job");
     Principal principal = scope.sessionUser();
-    try (var trial = new JobTrial(scope.services())) {
+    try (var trial = new JobDryRun(scope.services())) {
       Schedule schedule = runnable(trial.transaction().catalog(), name, principal);
       jobs.requireRoom();
       List<String> leftOut = new Pipeline(trial.transaction().catalog()).leftOutBelow(name);

@@ -21,7 +21,7 @@ final class ScheduledRun {
 
   private final Services services;
   private final Schedule schedule;
-  private final JobTrial trial;
+  private final JobDryRun trial;
   private final Instant now;
 
   /** The catalog in which it was decided. The run's own snapshot is this or a later one. */
@@ -38,7 +38,7 @@ final class ScheduledRun {
   ScheduledRun(
       Services services,
       Schedule schedule,
-      JobTrial trial,
+      JobDryRun trial,
       Instant now,
       Instant due,
       UnaryOperator<JobDefinition> check) {

@@ -165,7 +165,7 @@ public final class Schedules {
 
   /** The decision is made again on the run's own snapshot, and once more in its commit. */
   private void start(String name, InstantSource clock) {
-    try (var trial = new JobTrial(services)) {
+    try (var trial = new JobDryRun(services)) {
       // Read once, since the clock may be stepped meanwhile.
       Instant now = clock.instant();
       CatalogView snapshot = trial.transaction().catalog();

@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.store.Patience;
+import dev.lanternfish.store.RetryDeadline;
 import dev.lanternfish.store.StoreException;
 import java.util.ArrayList;
 import java.util.List;
@@ -77,7 +77,7 @@ final class Batch implements Proposer {
   }
 
   private final @Nullable String key;
-  private final Patience patience;
+  private final RetryDeadline patience;
   private final Supplier<CatalogSnapshot> cached;
   private final BooleanSupplier hasLeader;
   private final List<Member> members = new ArrayList<>();
@@ -87,7 +87,7 @@ final class Batch implements Proposer {
 
   Batch(
       @Nullable String key,
-      Patience patience,
+      RetryDeadline patience,
       Supplier<CatalogSnapshot> cached,
       BooleanSupplier hasLeader) {
     this.key = key;
@@ -113,7 +113,7 @@ final class Batch implements Proposer {
   }
 
   @Override
-  public Patience patience() {
+  public RetryDeadline patience() {
     return patience;
   }
 

@@ -4,10 +4,10 @@ import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
-import dev.lanternfish.store.Impatience;
+import dev.lanternfish.store.CancellableRequest;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.Patience;
 import dev.lanternfish.store.Requests;
+import dev.lanternfish.store.RetryDeadline;
 import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.StoreException;
 import java.time.Duration;
@@ -214,7 +214,7 @@ public final class Catalog {
     }
     // Any entry settles, and an empty one that raced the leader's could cost that its number.
     try {
-      var _ = Impatience.never(() -> commits.commit(null, Batch.Member.settling(read)));
+      var _ = CancellableRequest.never(() -> commits.commit(null, Batch.Member.settling(read)));
     } catch (SqlException e) {
       // An empty entry is nobody's commit.
       throw e instanceof OutracedException || e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN
@@ -271,11 +271,11 @@ public final class Catalog {
   public UUID bookmark(long version, Predicate<String> keys) {
     CatalogSnapshot whole = walkBackTo(version);
     CatalogSnapshot part = whole.retaining(keys, whole);
-    return Impatience.await(() -> log.bookmark(part));
+    return CancellableRequest.await(() -> log.bookmark(part));
   }
 
   /** Fails with the name of a needed bookmark that is missing or damaged. */
-  public void verifyBookmarks(long version, List<Bookmark> needed) {
+  public void verifyBookmarks(long version, List<PinnedSnapshot> needed) {
     var _ = log.requireBookmarks(version, needed);
   }
 
@@ -287,7 +287,7 @@ public final class Catalog {
    * The catalog at an earlier version, in the store's present format. Without all the needed
    * bookmarks, it costs a read for each commit since, and fails once those are pruned.
    */
-  public CatalogSnapshot snapshotAt(long version, List<Bookmark> needed) {
+  public CatalogSnapshot snapshotAt(long version, List<PinnedSnapshot> needed) {
     CatalogSnapshot old =
         log.bookmarked(version, needed)
             .orElseGet(
@@ -383,7 +383,7 @@ public final class Catalog {
    */
   public CatalogSnapshot commit(Function<CatalogSnapshot, Change> update) {
     // This thread may write the entry of other commits too.
-    return Impatience.never(() -> commits.commit(null, new Batch.Member(update, null)));
+    return CancellableRequest.never(() -> commits.commit(null, new Batch.Member(update, null)));
   }
 
   /**
@@ -396,7 +396,7 @@ public final class Catalog {
    */
   public CatalogSnapshot add(String key, Object addition, Function<CatalogSnapshot, Change> rest) {
     var member = new Batch.Member(rest, Json.MAPPER.valueToTree(addition));
-    return Impatience.never(() -> commits.commit(key, member));
+    return CancellableRequest.never(() -> commits.commit(key, member));
   }
 
   /** A commit lost every race for the log's next number, though it conflicted with nothing. */
@@ -405,7 +405,7 @@ public final class Catalog {
       super(
           SqlState.SERIALIZATION_FAILURE,
           "could not commit within %d s: other commits kept coming first"
-              .formatted(Patience.LIMIT.toSeconds()));
+              .formatted(RetryDeadline.LIMIT.toSeconds()));
     }
   }
 }

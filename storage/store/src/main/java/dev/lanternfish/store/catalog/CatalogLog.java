@@ -70,12 +70,12 @@ final class CatalogLog {
   }
 
   private final ObjectStore store;
-  private final SpareEntries spares;
+  private final EntryCopies spares;
   private final RecentEntries recent = new RecentEntries();
 
   CatalogLog(ObjectStore store) {
     this.store = store;
-    spares = new SpareEntries(store);
+    spares = new EntryCopies(store);
   }
 
   static String entryKey(long number) {
@@ -90,9 +90,9 @@ final class CatalogLog {
     return key(BOOKMARKS, version);
   }
 
-  private static String bookmarkKey(long version, Bookmark bookmark) {
+  private static String bookmarkKey(long version, PinnedSnapshot bookmark) {
     return bookmarkStem(version)
-        + (bookmark instanceof Bookmark.Named(UUID id) ? id : "*")
+        + (bookmark instanceof PinnedSnapshot.Named(UUID id) ? id : "*")
         + ".json";
   }
 
@@ -138,7 +138,7 @@ final class CatalogLog {
     return spare;
   }
 
-  /** See {@link SpareEntries}. */
+  /** See {@link EntryCopies}. */
   void keepSpare(long number, Entry entry) {
     spares.keep(number, entry);
   }
@@ -236,7 +236,7 @@ final class CatalogLog {
   /** Jobs that share a version each add a file. */
   UUID bookmark(CatalogSnapshot part) {
     UUID id = UUID.randomUUID();
-    store.put(bookmarkKey(part.version(), new Bookmark.Named(id)), Checkpoint.seal(part));
+    store.put(bookmarkKey(part.version(), new PinnedSnapshot.Named(id)), Checkpoint.seal(part));
     return id;
   }
 
@@ -247,7 +247,7 @@ final class CatalogLog {
   /** What a version's bookmarks hold together, and the first needed file that is missing. */
   private record Bookmarked(Optional<CatalogSnapshot> union, Optional<String> missing) {}
 
-  private Bookmarked readBookmarks(long version, List<Bookmark> needed) {
+  private Bookmarked readBookmarks(long version, List<PinnedSnapshot> needed) {
     Set<String> found = new HashSet<>();
     CatalogSnapshot union = null;
     for (ObjectStore.Listed file : store.list(bookmarkStem(version))) {
@@ -263,20 +263,21 @@ final class CatalogLog {
             .filter(
                 bookmark ->
                     switch (bookmark) {
-                      case Bookmark.Named _ -> !found.contains(bookmarkKey(version, bookmark));
-                      case Bookmark.Unnamed unnamed -> all.filter(unnamed.isIn()).isEmpty();
+                      case PinnedSnapshot.Named _ ->
+                          !found.contains(bookmarkKey(version, bookmark));
+                      case PinnedSnapshot.Unnamed unnamed -> all.filter(unnamed.isIn()).isEmpty();
                     })
             .map(bookmark -> bookmarkKey(version, bookmark))
             .findFirst());
   }
 
   /** The keys of all of a version's bookmarks, unless a needed one is missing. */
-  Optional<CatalogSnapshot> bookmarked(long version, List<Bookmark> needed) {
+  Optional<CatalogSnapshot> bookmarked(long version, List<PinnedSnapshot> needed) {
     Bookmarked read = readBookmarks(version, needed);
     return read.union().filter(_ -> read.missing().isEmpty());
   }
 
-  CatalogSnapshot requireBookmarks(long version, List<Bookmark> needed) {
+  CatalogSnapshot requireBookmarks(long version, List<PinnedSnapshot> needed) {
     String key = readBookmarks(version, needed).missing().orElse(bookmarkKey(version));
     return store.require(key, () -> bookmarked(version, needed));
   }

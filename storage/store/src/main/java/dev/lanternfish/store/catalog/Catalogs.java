@@ -5,8 +5,8 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.Patience;
 import dev.lanternfish.store.RacingCheck;
+import dev.lanternfish.store.RetryDeadline;
 import dev.lanternfish.store.Sleeper;
 import java.time.Duration;
 import java.util.List;
@@ -24,9 +24,9 @@ public final class Catalogs {
 
   /** Makes a store in an empty place. Returns false, with nothing changed, if one is there. */
   public static boolean init(ObjectStore place) {
-    ObjectStore store = Patience.untilAnswered(() -> RestoredStore.orPlace(place));
-    Catalog catalog = Patience.untilAnswered(() -> new Catalog(store));
-    if (Patience.untilAnswered(catalog::peek).version() != CatalogSnapshot.ABSENT) {
+    ObjectStore store = RetryDeadline.untilAnswered(() -> RestoredStore.orPlace(place));
+    Catalog catalog = RetryDeadline.untilAnswered(() -> new Catalog(store));
+    if (RetryDeadline.untilAnswered(catalog::peek).version() != CatalogSnapshot.ABSENT) {
       return false;
     }
     // An init that was interrupted, or runs at the same time, may have written these.
@@ -36,7 +36,7 @@ public final class Catalogs {
             RacingCheck.FOLDER,
             Heads.MAIN,
             Heads.TWIN,
-            SpareEntries.FOLDER,
+            EntryCopies.FOLDER,
             CatalogLog.entryKey(1)));
     RacingCheck.verify(store);
     StoreIdentity identity = newIdentity(store);
@@ -114,7 +114,7 @@ public final class Catalogs {
     if (StoreFormat.isOld(catalog.cached())) {
       LOG.info(
           "The store has an older format; waiting for a coordinator of this release to upgrade it");
-      while (StoreFormat.isOld(Patience.untilAnswered(catalog::peek))) {
+      while (StoreFormat.isOld(RetryDeadline.untilAnswered(catalog::peek))) {
         Sleeper.SYSTEM.sleep(UPGRADE_POLL);
       }
     }
@@ -122,8 +122,9 @@ public final class Catalogs {
   }
 
   private static Catalog openExisting(ObjectStore store, Migration migration) {
-    Catalog catalog = Patience.untilAnswered(() -> new Catalog(store, Sleeper.SYSTEM, migration));
-    if (Patience.untilAnswered(catalog::peek).version() == CatalogSnapshot.ABSENT) {
+    Catalog catalog =
+        RetryDeadline.untilAnswered(() -> new Catalog(store, Sleeper.SYSTEM, migration));
+    if (RetryDeadline.untilAnswered(catalog::peek).version() == CatalogSnapshot.ABSENT) {
       throw refusal(
           "there is no store at \"%s\": check the name, or make one with 'lanternfish init'",
           store.uri(""));
@@ -141,7 +142,7 @@ public final class Catalogs {
     if (store instanceof DirectoryStore directory) {
       directory.fenceBy("catalog/id-" + catalog.identity().id());
       // The mark may have been made in the next store.
-      var _ = Patience.untilAnswered(catalog::peek);
+      var _ = RetryDeadline.untilAnswered(catalog::peek);
     }
     return catalog;
   }

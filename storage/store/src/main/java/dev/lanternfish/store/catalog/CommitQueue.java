@@ -1,6 +1,6 @@
 package dev.lanternfish.store.catalog;
 
-import dev.lanternfish.store.Patience;
+import dev.lanternfish.store.RetryDeadline;
 import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.catalog.Colleagues.Colleague;
 import java.util.HashMap;
@@ -73,7 +73,7 @@ final class CommitQueue {
     private volatile int unserved;
 
     Journey(@Nullable String key) {
-      batch = new Batch(key, new Patience(clock), reader::cached, () -> leader().isPresent());
+      batch = new Batch(key, new RetryDeadline(clock), reader::cached, () -> leader().isPresent());
     }
 
     private Optional<Colleague> leader() {

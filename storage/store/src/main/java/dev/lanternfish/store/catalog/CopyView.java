@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A store or a copy of one, as the tools read it: nothing is written, and the head and the log are
- * mended only in memory. A copy has the head in the form of the store that it came from, which is
+ * repaired only in memory. A copy has the head in the form of the store that it came from, which is
  * an object's content on S3 and a file's name in a directory. A copy made in several passes has
  * several names.
  */

@@ -3,7 +3,7 @@ package dev.lanternfish.store.catalog;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.Patience;
+import dev.lanternfish.store.RetryDeadline;
 import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.StoreException;
 import java.util.Optional;
@@ -75,7 +75,7 @@ final class EntryRace {
                     && settleWith(number, empty));
     CatalogSnapshot newest = reader.catchUp();
     // The number is taken, but the store may deny an entry that no head names yet.
-    for (Patience patience = new Patience(sleeper);
+    for (RetryDeadline patience = new RetryDeadline(sleeper);
         newest.version() < number;
         newest = reader.catchUp()) {
       if (patience.isSpent()) {
@@ -199,7 +199,7 @@ final class EntryRace {
   /** An entry, or the rival that the head names instead. Null if pruned. */
   private @Nullable Won takeUp(
       CatalogSnapshot base, Entry entry, Predicate<CatalogSnapshot> confirm, int rivalsLeft) {
-    Patience patience = new Patience(sleeper);
+    RetryDeadline patience = new RetryDeadline(sleeper);
     CatalogSnapshot result = log.apply(entry, base);
     try {
       return untilAnswered(patience, () -> confirm.test(result)) ? new Won(entry, result) : null;
@@ -224,7 +224,7 @@ final class EntryRace {
         cause);
   }
 
-  static <T> T untilAnswered(Patience patience, Supplier<T> request) {
+  static <T> T untilAnswered(RetryDeadline patience, Supplier<T> request) {
     while (true) {
       try {
         return request.get();
@@ -244,7 +244,7 @@ final class EntryRace {
    * @param awaited whether another's entry for the number may hold commits of this process
    */
   private Entry decide(long number, Entry entry, boolean awaited) {
-    Patience patience = new Patience(sleeper);
+    RetryDeadline patience = new RetryDeadline(sleeper);
     boolean inDoubt = awaited;
     while (true) {
       SqlException failure;
@@ -295,7 +295,7 @@ final class EntryRace {
     }
   }
 
-  private static void pause(Patience patience) {
+  private static void pause(RetryDeadline patience) {
     putOffInterrupt();
     patience.pause();
   }

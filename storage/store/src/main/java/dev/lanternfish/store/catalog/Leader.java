@@ -3,7 +3,7 @@ package dev.lanternfish.store.catalog;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.Patience;
+import dev.lanternfish.store.RetryDeadline;
 import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.catalog.Colleagues.Colleague;
 import dev.lanternfish.store.catalog.Messages.Offer;
@@ -68,7 +68,7 @@ final class Leader {
     private final Colleague origin;
     private final Offer offer;
     private final long arrivedAt = clock.nanoTime();
-    private final Patience patience = new Patience(clock);
+    private final RetryDeadline patience = new RetryDeadline(clock);
 
     /**
      * When each colleague last failed to answer. Its other offers until then are not waited for.
@@ -92,7 +92,7 @@ final class Leader {
     }
 
     @Override
-    public Patience patience() {
+    public RetryDeadline patience() {
       return patience;
     }
 

@@ -3,8 +3,8 @@ package dev.lanternfish.store.catalog;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.Patience;
 import dev.lanternfish.store.Requests;
+import dev.lanternfish.store.RetryDeadline;
 import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.catalog.Proposer.Again;
 import dev.lanternfish.store.catalog.Proposer.Decline;
@@ -189,7 +189,7 @@ final class LogWriter {
       return new Stands(won.catalog());
     }
 
-    private Patience patience() {
+    private RetryDeadline patience() {
       return members.getFirst().patience();
     }
 

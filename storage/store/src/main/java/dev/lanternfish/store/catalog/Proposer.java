@@ -1,7 +1,7 @@
 package dev.lanternfish.store.catalog;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.lanternfish.store.Patience;
+import dev.lanternfish.store.RetryDeadline;
 import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,7 @@ interface Proposer {
   /** The key that the commits add to, if any. */
   @Nullable String key();
 
-  Patience patience();
+  RetryDeadline patience();
 
   /** Returns whether no commit can join from now on, so that a read which follows is fresh. */
   boolean seal();

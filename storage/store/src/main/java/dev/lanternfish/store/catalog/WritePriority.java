@@ -2,7 +2,7 @@ package dev.lanternfish.store.catalog;
 
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
-import dev.lanternfish.store.Patience;
+import dev.lanternfish.store.RetryDeadline;
 import dev.lanternfish.store.StoreException;
 import java.time.Duration;
 import java.util.Map;
@@ -115,7 +115,7 @@ final class WritePriority {
   private void lockAfter(CompletableFuture<Void> clear) {
     try {
       clear.get();
-      if (!repairing.tryLock(Patience.LIMIT.toNanos(), NANOSECONDS)) {
+      if (!repairing.tryLock(RetryDeadline.LIMIT.toNanos(), NANOSECONDS)) {
         throw StoreException.unclear("the store does not answer a write of the catalog", null);
       }
     } catch (InterruptedException e) {

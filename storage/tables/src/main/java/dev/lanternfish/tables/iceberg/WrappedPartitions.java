@@ -23,7 +23,7 @@ public final class WrappedPartitions {
 
   /**
    * Fails with 22003 if a change adds rows to such a partition. Rows that are already there may be
-   * written again, or their table could be neither compacted nor mended.
+   * written again, or their table could be neither compacted nor repaired.
    *
    * @param changed the data files whose rows the added ones replace
    */

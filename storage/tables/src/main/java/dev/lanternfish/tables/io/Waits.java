@@ -5,7 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.statement.Requester;
-import dev.lanternfish.store.Impatience;
+import dev.lanternfish.store.CancellableRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
@@ -22,7 +22,7 @@ public final class Waits {
       return true;
     }
     if (!(Requester.current().orElse(null) instanceof Requester requester)) {
-      return Impatience.await(() -> within(done, nanos));
+      return CancellableRequest.await(() -> within(done, nanos));
     }
     if (!within(CompletableFuture.anyOf(done, requester.stopped()), Math.min(nanos, BRIEF_NANOS))
         && nanos > BRIEF_NANOS) {

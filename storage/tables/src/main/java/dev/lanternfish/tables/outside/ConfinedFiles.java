@@ -11,7 +11,7 @@ import dev.lanternfish.core.attachment.AttachmentSource;
 import dev.lanternfish.core.attachment.LocationFiles;
 import dev.lanternfish.core.attachment.UnusableFile;
 import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.store.Patience;
+import dev.lanternfish.store.RetryDeadline;
 import dev.lanternfish.store.S3Store;
 import dev.lanternfish.store.Sleeper;
 import dev.lanternfish.store.StoreException;
@@ -139,7 +139,7 @@ public final class ConfinedFiles implements LocationFiles {
       Runnable whenDenied) {
     try {
       Optional<T> found = request.get();
-      var patience = new Patience(Sleeper.SYSTEM, S3Store.DENIAL_LIMIT);
+      var patience = new RetryDeadline(Sleeper.SYSTEM, S3Store.DENIAL_LIMIT);
       while (found.isEmpty() && place.isRemote() && !patience.isSpent()) {
         whenDenied.run();
         CancellationCheck.spend(0);

@@ -14,7 +14,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.statement.Requester;
 import dev.lanternfish.core.statement.StatementContext;
-import dev.lanternfish.store.Impatience;
+import dev.lanternfish.store.CancellableRequest;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.S3Settings;
@@ -222,7 +222,8 @@ class ManyBucketsTest {
       var stop = new CompletableFuture<SqlException>();
       var listings =
           IntStream.range(0, 80)
-              .mapToObj(_ -> planners.submit(() -> Impatience.after(stop, () -> bucket.list(""))))
+              .mapToObj(
+                  _ -> planners.submit(() -> CancellableRequest.after(stop, () -> bucket.list(""))))
               .toList();
       try {
         await().atMost(Duration.ofMinutes(1)).until(() -> arrived.get() >= 32);

@@ -18,7 +18,7 @@ class FullDiskJoinTest {
   private static final String PASSWORD = "a-long-password";
 
   /**
-   * The join ends only if all nine scans of its held side get the connection before the other side
+   * The join ends only if all nine scans of its build side get the connection before the other side
    * does. One try in ten may be so lucky, but not twelve in a row.
    */
   @KnownBug(value = "Z3547", failure = "due to statement timeout", intermittent = true)

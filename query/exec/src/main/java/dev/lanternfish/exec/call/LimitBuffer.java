@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * Holds back a LIMIT's rows until it has them all, as far as memory allows. A replay may choose
  * other rows, so paying for some while the rest can still be lost could pay for twice the limit.
  */
-final class Barrier implements Operator {
+final class LimitBuffer implements Operator {
   static final long MINIMUM_BYTES = 128 << 10;
   private static final long MAX_BYTES = 16 << 20;
 
@@ -20,7 +20,7 @@ final class Barrier implements Operator {
   private boolean open;
   private boolean inputEnded;
 
-  Barrier(Reservation memory) {
+  LimitBuffer(Reservation memory) {
     this.memory = memory;
   }
 

@@ -6,7 +6,7 @@ import io.airlift.slice.Slice;
 import java.util.List;
 
 /** The bytes to set aside for one call site's answer before asking. */
-final class AnswerRoom {
+final class AnswerReservation {
   private static final int BYTES_PER_TOKEN = 4;
   private static final int OBJECT_BYTES = 48;
   private static final int GUESSED_TEXT_BYTES = 1 << 10;
@@ -21,7 +21,7 @@ final class AnswerRoom {
   private long answers;
   private long answerBytes;
 
-  AnswerRoom(CallSite site) {
+  AnswerReservation(CallSite site) {
     capBytes =
         switch (site.function()) {
           case EMBED -> 1536 * NUMBER_BYTES;

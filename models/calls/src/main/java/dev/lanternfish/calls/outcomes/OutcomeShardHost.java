@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * from when it has loaded what earlier homes saved, until the coordinator takes it away. It lives
  * on the loop.
  */
-final class Home {
+final class OutcomeShardHost {
   private static final int READS_AT_ONCE = 16;
   private static final long REPLY_WITHIN = SECONDS.toNanos(2);
 
@@ -50,7 +50,7 @@ final class Home {
   private final Set<String> earlierSeries = new HashSet<>();
 
   /** By shard, while that loads: the home that this node had for the job's last run. */
-  private final Int2ObjectMap<Home> predecessors = new Int2ObjectOpenHashMap<>();
+  private final Int2ObjectMap<OutcomeShardHost> predecessors = new Int2ObjectOpenHashMap<>();
 
   /** The position of the file that takes new entries, or -1. */
   private int growing = -1;
@@ -58,7 +58,7 @@ final class Home {
   private int uploaded;
   private long releasedInVersion;
 
-  Home(Messages.HomeId id, HomeResources services) {
+  OutcomeShardHost(Messages.HomeId id, HomeResources services) {
     this.id = id;
     this.services = services;
     storage = services.storage().new Access(id.coordinator());
@@ -128,7 +128,7 @@ final class Home {
    * Its outcome waits for the load all the same, so a mistake could cost only that request.
    */
   boolean willLack(OutcomeKey key) {
-    return predecessors.get(key.shard()) instanceof Home before
+    return predecessors.get(key.shard()) instanceof OutcomeShardHost before
         && before.loadOf(key.shard()) instanceof CompletableFuture<Void> load
         && load.state() == Future.State.SUCCESS
         && before.index.get(key) == null;
@@ -149,7 +149,7 @@ final class Home {
    *
    * @param neighbours all of this node's homes
    */
-  void take(Messages.Own grant, Stream<Home> neighbours) {
+  void take(Messages.Own grant, Stream<OutcomeShardHost> neighbours) {
     BitSet added = BitSet.valueOf(grant.shards());
     loads.keySet().intStream().forEach(added::clear);
     if (grant.version() >= releasedInVersion && !added.isEmpty()) {

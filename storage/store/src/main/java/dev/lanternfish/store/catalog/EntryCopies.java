@@ -11,7 +11,7 @@ import java.util.UUID;
  * ObjectStore#canTear torn}, so that a rival still wins its key. The head names the entry that
  * counts, and its copy, stored by id before the head is raised, puts it back.
  */
-record SpareEntries(ObjectStore store) {
+record EntryCopies(ObjectStore store) {
   static final String FOLDER = "catalog/spares/";
 
   void keep(long number, Entry entry) {

@@ -4,15 +4,15 @@ import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.engine.query.Services;
 
 /** The transaction in which a new job is checked. It protects the snapshot until the pin does. */
-final class JobTrial implements AutoCloseable {
+final class JobDryRun implements AutoCloseable {
   private final Services services;
   private SqlTransaction transaction;
 
-  JobTrial(Services services) {
+  JobDryRun(Services services) {
     this(services, services.begin());
   }
 
-  JobTrial(Services services, SqlTransaction first) {
+  JobDryRun(Services services, SqlTransaction first) {
     this.services = services;
     transaction = first;
   }

@@ -11,7 +11,7 @@ package dev.lanternfish.scheduler;
  *     unless the plan reads much, and could begin again at no other cost
  * @param rows those of the files that the plan reads, or 0 if that is not known
  */
-public record Demand(
+public record ResourceUsage(
     double processorSeconds,
     double load,
     long calls,
@@ -19,7 +19,7 @@ public record Demand(
     boolean unread,
     double expectedSeconds,
     long rows) {
-  public static final Demand NONE = new Demand(0, 0, 0, false, false, 0, 0);
+  public static final ResourceUsage NONE = new ResourceUsage(0, 0, 0, false, false, 0, 0);
 
   /** Whether it waits for something that may come only after other statements have ended. */
   public boolean stalled() {
@@ -27,8 +27,8 @@ public record Demand(
   }
 
   /** With what the statement's earlier plans used. */
-  public Demand after(Demand earlier) {
-    return new Demand(
+  public ResourceUsage after(ResourceUsage earlier) {
+    return new ResourceUsage(
         processorSeconds + earlier.processorSeconds,
         load,
         calls + earlier.calls,

@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * each site that wants it, and the first to reach it pays. A value goes to them all. A failure goes
  * only to the statement that met it, and the others then ask for themselves.
  */
-final class Flight implements Pursuit, Interest.Whole {
+final class InFlightCall implements Pursuit, Interest.Whole {
   static final int BYTES = 256;
 
   /** A call that is not sent by then may be waiting out an outage. */
@@ -43,18 +43,18 @@ final class Flight implements Pursuit, Interest.Whole {
     /** False for the calls of late owners, whose answers are neither looked up nor stored. */
     final boolean stores;
 
-    final Map<CallKey, Flight> byKey = new HashMap<>();
+    final Map<CallKey, InFlightCall> byKey = new HashMap<>();
 
     /** The views' flights that are buying, by their keys on the common namespace. */
-    final Map<CallKey, Flight> ofViews = new HashMap<>();
+    final Map<CallKey, InFlightCall> ofViews = new HashMap<>();
 
     Table(boolean stores) {
       this.stores = stores;
     }
 
     /** Another flight that is about to store an answer under this common key. */
-    @Nullable Flight buyerOf(CallKey common, Flight asking) {
-      return twinOf(common, asking) instanceof Flight other
+    @Nullable InFlightCall buyerOf(CallKey common, InFlightCall asking) {
+      return twinOf(common, asking) instanceof InFlightCall other
               && other.isSubmitted()
               && other.isWorthAwaiting()
           ? other
@@ -62,8 +62,8 @@ final class Flight implements Pursuit, Interest.Whole {
     }
 
     /** Another flight for the same input, on another namespace. */
-    @Nullable Flight twinOf(CallKey common, Flight asking) {
-      Flight view = ofViews.isEmpty() ? null : ofViews.get(common);
+    @Nullable InFlightCall twinOf(CallKey common, InFlightCall asking) {
+      InFlightCall view = ofViews.isEmpty() ? null : ofViews.get(common);
       if (view != null && view != asking) {
         return view;
       }
@@ -75,7 +75,7 @@ final class Flight implements Pursuit, Interest.Whole {
   final Loop loop;
 
   private final CallKey key;
-  private final Room.Share host;
+  private final CallBudget.Share host;
 
   // Nearly every flight has one interest and one request, and replaces nothing. Each garbage
   // collection copies all that a waiting call has, so the usual flight has no list of any of them.
@@ -98,20 +98,20 @@ final class Flight implements Pursuit, Interest.Whole {
   private boolean over;
 
   /** {@code host} is charged for its memory. */
-  Flight(Table table, Loop loop, CallKey key, Room.Share host) {
+  InFlightCall(Table table, Loop loop, CallKey key, CallBudget.Share host) {
     this.table = table;
     this.loop = loop;
     this.key = key;
     this.host = host;
     lookedUpAt = loop.nanos();
     host.hold(BYTES);
-    Flight other = table.byKey.put(key, this);
+    InFlightCall other = table.byKey.put(key, this);
     checkState(other == null, "a key has two flights");
   }
 
   /** The site that should look after an open request whose own site has ended. */
   static @Nullable SiteQueue heirOf(Call call) {
-    for (Interest other : ((Flight) ((Interest) call).flight).interests()) {
+    for (Interest other : ((InFlightCall) ((Interest) call).flight).interests()) {
       if (other.isWanted()) {
         return other.site.queue();
       }

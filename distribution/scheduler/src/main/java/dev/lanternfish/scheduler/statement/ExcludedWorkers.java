@@ -9,7 +9,7 @@ import dev.lanternfish.net.Peer;
  * The workers whose loss has lately made each job start over. One that only another worker cannot
  * reach stays in the cluster, so without this every try would meet it again. Thread-safe.
  */
-final class Setbacks {
+final class ExcludedWorkers {
   private record Loss(String job, Peer worker) {}
 
   private final Cache<Loss, Long> nanosByLoss =

@@ -9,12 +9,12 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-class RoomTest {
+class CallBudgetTest {
   @Test
   void hundredsOfStatementsLeaveRoomForOneMore(@TempDir Path directory) {
     try (Spool spool = new Spool(directory)) {
-      Room room = new Room(100 << 20, spool);
-      List<Room.Share> crowd = Stream.generate(() -> room.new Share()).limit(300).toList();
+      CallBudget room = new CallBudget(100 << 20, spool);
+      List<CallBudget.Share> crowd = Stream.generate(() -> room.new Share()).limit(300).toList();
       for (int round = 0; round < 1000; round++) {
         crowd.stream().filter(each -> each.admits(1000, 0)).forEach(each -> each.hold(1000));
       }

@@ -23,7 +23,7 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** A call node's steps, compiled, and what a row must carry with it to each. */
-final class Route {
+final class CompiledSteps {
   /**
    * One step, as met by rows that have done a given set of others.
    *
@@ -52,7 +52,7 @@ final class Route {
   private final List<Block> nulls;
   private final Map<Key, Stop> stops = new HashMap<>();
 
-  Route(ModelCall node, StatementContext statement, ProxyCache proxies) {
+  CompiledSteps(ModelCall node, StatementContext statement, ProxyCache proxies) {
     this.node = node;
     zone = statement.timeZone();
     trial = new ArgumentTrial(node, statement);

@@ -4,7 +4,7 @@ import java.time.Duration;
 import java.util.function.Supplier;
 
 /** How long a commit or a check of the store keeps trying: growing pauses up to a deadline. */
-public final class Patience {
+public final class RetryDeadline {
   public static final Duration LIMIT = Duration.ofSeconds(60);
   private static final long LONGEST_PAUSE_MILLIS = 1_000;
 
@@ -13,11 +13,11 @@ public final class Patience {
   private final long start;
   private long pauseMillis = 10;
 
-  public Patience(Sleeper sleeper) {
+  public RetryDeadline(Sleeper sleeper) {
     this(sleeper, LIMIT);
   }
 
-  public Patience(Sleeper sleeper, Duration limit) {
+  public RetryDeadline(Sleeper sleeper, Duration limit) {
     this.limit = limit;
     this.sleeper = sleeper;
     this.start = sleeper.nanoTime();
@@ -25,7 +25,7 @@ public final class Patience {
 
   /** Repeats a request for as long as the store gives no clear answer. */
   public static <T> T untilAnswered(Supplier<T> request) {
-    for (Patience patience = new Patience(Sleeper.SYSTEM); ; patience.pause()) {
+    for (RetryDeadline patience = new RetryDeadline(Sleeper.SYSTEM); ; patience.pause()) {
       try {
         return request.get();
       } catch (StoreException e) {

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * with a few, and doubles them while no task has had to wait for the quota. More would only take
  * memory and links from other statements, and each would have to compile the same code.
  */
-final class Breadth {
+final class WorkerCount {
   private static final int FIRST_TASKS = 4;
 
   /** What one task can ask about in a second, with room to spare. */
@@ -30,15 +30,15 @@ final class Breadth {
   /** For how long its tasks have worked since one last waited for the quota. */
   private long unboundNanos;
 
-  Breadth(Fragment fragment) {
+  WorkerCount(Fragment fragment) {
     this(asksOf(fragment));
   }
 
-  private Breadth(List<Ask> asks) {
+  private WorkerCount(List<Ask> asks) {
     this(QuotaRate.rowsPerSecond(asks), !asks.isEmpty(), System.nanoTime());
   }
 
-  Breadth(double rowsPerSecond, boolean calls, long now) {
+  WorkerCount(double rowsPerSecond, boolean calls, long now) {
     this.rowsPerSecond = rowsPerSecond;
     first =
         calls
@@ -60,8 +60,8 @@ final class Breadth {
   }
 
   /** A streamed fragment starts twice as wide, since it may be unable to grow. */
-  static Breadth ofStreamed(Fragment fragment) {
-    Breadth breadth = new Breadth(fragment);
+  static WorkerCount ofStreamed(Fragment fragment) {
+    WorkerCount breadth = new WorkerCount(fragment);
     breadth.tasks *= 2;
     return breadth;
   }

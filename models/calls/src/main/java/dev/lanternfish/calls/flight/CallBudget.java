@@ -8,7 +8,7 @@ import io.airlift.slice.Slice;
 import java.util.concurrent.atomic.AtomicLong;
 
 /** An owner's memory and disk for calls, with the last quarter kept for small statements. */
-final class Room {
+final class CallBudget {
   private static final int SMALL_SHARE_ONE_IN = 64;
   private static final int LARGE_STATEMENT_BYTES = 256 << 10;
 
@@ -23,7 +23,7 @@ final class Room {
   private final AtomicLong bytes = new AtomicLong();
   private int holders;
 
-  Room(long memoryBytes, Spool spool) {
+  CallBudget(long memoryBytes, Spool spool) {
     limit = memoryBytes;
     texts = new Texts(spool, memoryBytes / 4);
   }

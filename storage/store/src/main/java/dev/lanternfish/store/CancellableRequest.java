@@ -13,14 +13,14 @@ import java.util.function.Supplier;
  * Lets a statement that is stopped leave a request which the store does not answer. Only the
  * request runs on, so at worst it leaves a file that nothing names.
  */
-public final class Impatience {
+public final class CancellableRequest {
   /** After a stop, a store that answers has this long to do so. */
   public static final Duration GRACE = Duration.ofMillis(1500);
 
   private static final ScopedValue<Optional<CompletableFuture<SqlException>>> STOP =
       ScopedValue.newInstance();
 
-  private Impatience() {}
+  private CancellableRequest() {}
 
   /** Does the work on this thread. A request that is left fails with the reason for the stop. */
   public static <T> T after(CompletableFuture<SqlException> stop, Supplier<T> work) {

@@ -14,14 +14,14 @@ import java.util.function.ToIntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Answers for one call site where its learned proxy is sure. The answer store never sees these. */
-final class Guesser {
+final class ProxyClassifier {
   private final CallSite site;
   private final CompletableFuture<Proxy> proxy;
   private final Set<Answer> own = Collections.newSetFromMap(new IdentityHashMap<>());
   private List<Answer.Value> answers = List.of();
   private @Nullable ToIntFunction<Slice> classifier;
 
-  Guesser(CallSite site, CompletableFuture<Proxy> proxy) {
+  ProxyClassifier(CallSite site, CompletableFuture<Proxy> proxy) {
     this.site = site;
     this.proxy = proxy;
   }

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * One task's calls of one site at one owner. An owner that is short of memory gives calls back, and
  * the lane then keeps only as many open as were accepted, and a few more as answers come.
  */
-final class Lane implements PendingCall.Place {
+final class CallStream implements PendingCall.Place {
   private static final double WINDOW_GROWTH = 1.0 / 8;
   private static final int BYTES_PER_TURN = 32 << 10;
   private static final int FRAME_BYTES = 48;
@@ -30,7 +30,7 @@ final class Lane implements PendingCall.Place {
     boolean isReplaying();
 
     /** Whether the call's shard is still the lane's owner's. */
-    boolean belongs(PendingCall call, Lane lane);
+    boolean belongs(PendingCall call, CallStream lane);
 
     /** Those of its statement at this node. */
     Rounds rounds();
@@ -46,18 +46,18 @@ final class Lane implements PendingCall.Place {
     void departed(int more);
 
     /** The owner has no lease of the statement, and gives its calls back. */
-    void lapsed(Lane lane);
+    void lapsed(CallStream lane);
 
     void fail(SqlException error);
 
     /** Its worker is late. This is repeated while that lasts. */
-    void late(Lane lane);
+    void late(CallStream lane);
 
     /** Says whether to take back a call whose look-up its owner has held for so long. */
-    boolean givesUpOnLookUp(PendingCall call, Lane lane, int millis);
+    boolean givesUpOnLookUp(PendingCall call, CallStream lane, int millis);
 
     /** Its link has closed. */
-    void lost(Lane lane);
+    void lost(CallStream lane);
   }
 
   /** The link that it shares with other lanes. */
@@ -65,10 +65,10 @@ final class Lane implements PendingCall.Place {
     Peer owner();
 
     /** Has {@link #write} called, the sooner the larger a part {@code held} is of {@code open}. */
-    void schedule(Lane lane, int held, int open);
+    void schedule(CallStream lane, int held, int open);
 
     /** Has {@link #write} called at the next flush. */
-    void ready(Lane lane);
+    void ready(CallStream lane);
 
     void send(Frame.ToOwner frame);
 
@@ -76,7 +76,7 @@ final class Lane implements PendingCall.Place {
     void write(Frame.ToOwner frame);
 
     /** The owner hears of it at once if it has calls of the lane, and otherwise with other news. */
-    void close(Lane lane);
+    void close(CallStream lane);
   }
 
   final int id;
@@ -95,7 +95,7 @@ final class Lane implements PendingCall.Place {
   private int lastId;
   private int departed;
 
-  Lane(int id, CallSite site, Client client, Wire wire, boolean substitute) {
+  CallStream(int id, CallSite site, Client client, Wire wire, boolean substitute) {
     rounds = client.rounds();
     this.substitute = substitute;
     this.id = id;

@@ -9,7 +9,7 @@ import java.util.function.Supplier;
  * Bounds the bytes of files in a node's memory. One location's reads get half at most, so a hung
  * one stops no other.
  */
-final class ReadRoom {
+final class ReadBudget {
   private final int half;
   private final Semaphore free;
   private final Map<String, Semaphore> freeByLocation = new ConcurrentHashMap<>();
@@ -20,7 +20,7 @@ final class ReadRoom {
   /** The readers of a location whose files have about the same size. */
   private record Line(String location, int magnitude) {}
 
-  ReadRoom(long bytes) {
+  ReadBudget(long bytes) {
     half = Math.clamp(bytes / 2, 1, Integer.MAX_VALUE / 2);
     free = new Semaphore(2 * half, true);
   }

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class RehearsalTest {
+class TaskWarmUpTest {
   @Test
   void readsBackWhatItWrote() {
-    assertThat(Rehearsal.run()).isEqualTo(1000);
+    assertThat(TaskWarmUp.run()).isEqualTo(1000);
   }
 }

@@ -7,7 +7,7 @@ import java.util.SequencedMap;
  * Bounds the heap that a client's large replies take while they come in. Servers interleave all the
  * replies that are ready, so beyond its first bytes each waits its turn, held back by flow control.
  */
-final class ReplyRoom {
+final class ReplyBudget {
   /** A reply up to this size needs no turn. */
   static final int FREE_BYTES = 16 << 10;
 

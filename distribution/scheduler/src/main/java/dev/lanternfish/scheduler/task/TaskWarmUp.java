@@ -45,7 +45,7 @@ import java.util.stream.LongStream;
  * Writes and scans a small table that exists only in memory. A fresh JVM spends over a second
  * loading and setting up the classes for that, and this way no statement waits for it.
  */
-public final class Rehearsal {
+public final class TaskWarmUp {
   private static final int ROWS = 2000;
   private static final TableName TABLE = new TableName("public", "rehearsal");
   private static final List<Column> COLUMNS =
@@ -58,7 +58,7 @@ public final class Rehearsal {
       new StatementContext(
           "rehearsal", "", "", false, Instant.EPOCH, ZoneOffset.UTC, ModelSettings.DEFAULT);
 
-  private Rehearsal() {}
+  private TaskWarmUp() {}
 
   /** Returns the rows that the scan kept. */
   public static long run() {

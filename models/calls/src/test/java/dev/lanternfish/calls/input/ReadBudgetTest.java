@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 
-class ReadRoomTest {
-  private final ReadRoom room = new ReadRoom(200);
+class ReadBudgetTest {
+  private final ReadBudget room = new ReadBudget(200);
   private final List<Integer> sizesRead = new CopyOnWriteArrayList<>();
 
   @Test
