@@ -296,7 +296,7 @@ Every row and answer was right, and no gateway's limit was passed. The benchmark
 ## The whole table, at ca3bc56e
 On the same machines, with 500 million whole tickets in 3,781 files of 26 GB. **It was stopped at second 387, with 108 million rows done and none checked,** since it was measuring the fake model.
 
-- No call was made for 135 s, with the machines 12% busy. Eight workers read the sample, page by page.
+- No call was made for 135 s, with the machines 12% busy. The sample was read page by page, and we blamed a limit of eight workers.
 - It then made 8,500 to 11,000 of its 15,000 requests a second, and about 490,000 rows. Workers were two thirds idle.
 - We first suspected the askers' windows, then slow owners, and then the owners' permits. Idle owners had queues of 8,000 to 16,000 requests, and the gateway's machine had a megabyte unread on each of their connections.
   Its threads were blocked on the fake model's one lock in 35 of 64 samples. That lock was held while each row of a pack went into two large sets, which now happens outside it.
@@ -306,3 +306,55 @@ Both runs together cost 216 core-hours.
 ## The sixth cluster's questions
 10. With the release's code, what do a takeover, the read of the catalog and the night as a whole cost, when the scans begin with the job?
 11. How long does a quarter of the whole table take, once the fake model is not the bound?
+
+## A quarter of the whole table, at 3d41b414
+New machines of the same sizes, a new seed, and no analysts or faults. **500 million tickets took 710.6 s, and the limit is 630 s,** so 1.13 times the limit. The limit is its 9.45 million requests at 15,000 a second.
+Every row was compared: none was missing or repeated, and 99.16% agreed with the model. **Four times that, for 2 billion, would be 47 minutes.** That is extrapolated, and the target is 50.
+
+The sample's first call came before second 30, where it had taken 135 s. The likely cause is 3e60dd82, which fetches a part whole in place of many pages. The first try's blame on eight workers was wrong, since 50 were allowed.
+The main pass made about 14,500 requests and 760,000 rows a second, with the workers 69% idle. So the quota bounds it, and the 80 s above the limit are mostly the sample and the learning.
+
+## The third night at the target's size, at d7de4edc
+The same machines, with empty disks. The table had 75,276 files. For the first time the 300 scans began with the job.
+
+**It took 547.5 s, and the limit is 458 s,** so 1.20 times the limit. Every row and answer was right, and no gateway's limit was passed.
+The hosts took half as much of the workers' time as in the second night, and a third as much of the coordinators', so part of the gain may be theirs. No change was measured by itself at this size.
+
+| | Target | Measured |
+|---|---|---|
+| Useful quota, from submit to commit | 93% | 84.4%, and 263 million rows an hour. Away from the start and the faults, most 10 s used 93% to 98% |
+| `LIMIT 100`; searches; nearest rows | p99 3 s | 19.4 s; 19.9 s; 18.0 s. In calm periods of 10 s, the p99 of all queries was 1.7 to 3.7 s |
+| Estimates | p99 5 s | 27.3 s, with a median of 2.3 |
+| The scans | Half of their pace alone | 44%, or 184 million rows a second. None ended |
+| The job with a deadline | In 300 s, at 55% of the price | 231 s, at 53.1% |
+| Requests to the store | 1,500 a second | 1,231 |
+| The feed | 10 commits a second | 6.6 |
+
+| Second | Event | Quota lost in the next 30 s | p99 |
+|---|---|---|---|
+| 97 | An owner runs 50 ms in every 500 | 1.7 s | 4.4 s |
+| 137 | A power cut of three owners, for 20 s | 3.3 s | 3.7 s |
+| 188 | An owner's disk makes 20 operations a second | 1.5 s | 3.5 s |
+| 233 | A power cut of one of the store's machines, for 30 s. It served no coordinator, and its drive kept unsynced writes | 0.9 s | 2.9 s |
+| 293 | 27 workers and a coordinator are cut off for 30 s | 4.0 s, and 4.6 after it healed | 61 s |
+| 375 | The leader, which runs the job, is killed | 6.6 s | 23.7 s |
+| 469 | The next leader, which has taken the job over, is killed | 9.5 s | 19.7 s |
+| 532 | A gateway is killed, as the job runs out of calls | 7.0 s, which is mostly the job's end | 3.6 s |
+
+| The whole 548 s | Computing | Kernel and network | Waiting for the disk | Taken by the host | Idle | The busiest machine |
+|---|---|---|---|---|---|---|
+| 80 workers | 32.2% | 15.4% | 0.0% | 6.3% | 46.0% | 82% busy |
+| 3 coordinators | 28.5% | 19.4% | 0.0% | 7.6% | 44.5% | 57% |
+| 20 machines of the store | 11.7% | 26.3% | 0.7% | 11.2% | 50.1% | 66% |
+| 4 gateways | 12.5% | 16.3% | 0.0% | 8.2% | 63.0% | 55% |
+
+Half of the workers had written their last file by second 512, 90% by 547 and the last at 548. Of the 90 s above the limit, about 36 were the start, 30 the faults and 9 the end.
+
+### What stands in the way now
+1. **The job began 36 s late.** While 300 scans started, the coordinators were 93% busy and passed over their leader, and the job's first commits waited. The analysts' p99 was then 20 s. We did not profile it.
+2. **A coordinator's loss still makes the analysts' tail.** Sessions on the one that was cut off waited for their client's timeout of 60 s. After a kill, the slowest spent 4 to 7 s logging in again.
+   After the second kill, some statements on live coordinators failed with 57P03, which the target forbids.
+3. **The scans made no progress for about 55 s after the store's power cut,** by the benchmark's count, though a file's home that has lost the store now declines. They may have been replaying, which that count would hide.
+4. **Stored answers cost 37 GB of reads,** of which 16 were indexes and 14 whole files for merges.
+
+The two takeovers kept 18.0 and 23.7 million rows, and new calls went on beside their replays. This cluster cost 188 core-hours.
