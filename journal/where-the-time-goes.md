@@ -334,7 +334,7 @@ The hosts took half as much of the workers' time as in the second night, and a t
 |---|---|---|---|
 | 97 | An owner runs 50 ms in every 500 | 1.7 s | 4.4 s |
 | 137 | A power cut of three owners, for 20 s | 3.3 s | 3.7 s |
-| 188 | An owner's disk makes 20 operations a second | 1.5 s | 3.5 s |
+| 189 | An owner's disk makes 20 operations a second | 1.5 s | 3.5 s |
 | 233 | A power cut of one of the store's machines, for 30 s. It served no coordinator, and its drive kept unsynced writes | 0.9 s | 2.9 s |
 | 293 | 27 workers and a coordinator are cut off for 30 s | 4.0 s, and 4.6 after it healed | 61 s |
 | 375 | The leader, which runs the job, is killed | 6.6 s | 23.7 s |
@@ -353,7 +353,7 @@ Half of the workers had written their last file by second 512, 90% by 547 and th
 ### What stands in the way now
 1. **The job began 36 s late.** While 300 scans started, the coordinators were 93% busy and passed over their leader, and the job's first commits waited. The analysts' p99 was then 20 s. We did not profile it.
 2. **A coordinator's loss still makes the analysts' tail.** Sessions on the one that was cut off waited for their client's timeout of 60 s. After a kill, the slowest spent 4 to 7 s logging in again.
-   After the second kill, some statements on live coordinators failed with 57P03, which the target forbids.
+   The next leader took 6 and 10 s to take office, so live coordinators [refused statements with 57P03](bugs/Z5690-slow-succession-fails-statements.md), which the target forbids.
 3. **The scans made no progress for about 55 s after the store's power cut,** by the benchmark's count, though a file's home that has lost the store now declines. They may have been replaying, which that count would hide.
 4. **Stored answers cost 37 GB of reads,** of which 16 were indexes and 14 whole files for merges.
 
