@@ -54,6 +54,6 @@ version is now [measured against the last release](earlier-benchmarks.md).
 | Structure | [layers and names](layers-and-names.md), [the planner's phases](planner-phases.md), [why RocksDB stays](why-rocksdb-stays.md) |
 | Operating | [pipelines](pipelines.md), [measuring progress](measuring-progress.md), [changing a secret](rotation.md), [signals](signals.md) |
 | Checking | [judging from outside](judging-from-outside.md), [simulation](control-plane-simulation.md), [fault check](fault-check.md), [a working night](working-night.md), [on many machines](night-on-many-machines.md), [where the time goes](where-the-time-goes.md), [a job's end](a-jobs-end.md), [counting the store's requests](counting-requests.md), [planted bugs](planted-bugs.md), [leads on jobs](leads-on-jobs.md), [a CI run that hung](hung-ci.md), [halving CI](ci-time.md), [the closing checks](closing-checks.md), [the finders' scripts](bug-scripts.md), [those scripts on 0.4.0](bug-scripts-on-0.4.0.md), [its promise check](promise-check-on-0.4.0.md), [its upgrade drill](upgrade-drill.md), [the promise check on 0.5.0](promise-check-on-0.5.0.md), [its scripts](bug-scripts-on-0.5.0.md), [earlier benchmarks](earlier-benchmarks.md), [earlier releases](earlier-releases.md) |
-| Correctness in 0.5.0 | [two heads](two-heads.md), [candidates first](candidates-first.md), [files that count as loaded](files-that-count-as-loaded.md), [hidden rows](hidden-rows.md), [large steps](large-steps.md), [noise or a limit](noise-or-limit.md), [streamed lists](streamed-lists.md), [backups by proof](backups-by-proof.md), [later loads](later-loads.md), [commit turns](commit-turns.md), [closing a batch](closing-a-batch.md), [answers' expiry](answer-expiry.md), [second opinions](second-opinions.md), [outside tables](outside-identity.md), [kept identities](kept-identities.md), [jobs that stand still](standstills.md), [shapes under a LIMIT](limit-shapes.md), [the closing checks](closing-checks-of-0.5.0.md) |
+| Correctness in 0.5.0 | [two heads](two-heads.md), [candidates first](candidates-first.md), [files that count as loaded](files-that-count-as-loaded.md), [hidden rows](hidden-rows.md), [large steps](large-steps.md), [noise or a limit](noise-or-limit.md), [streamed lists](streamed-lists.md), [backups by proof](backups-by-proof.md), [later loads](later-loads.md), [commit turns](commit-turns.md), [closing a batch](closing-a-batch.md), [answers' expiry](answer-expiry.md), [second opinions](second-opinions.md), [outside tables](outside-identity.md), [kept identities](kept-identities.md), [jobs that stand still](standstills.md), [shapes under a LIMIT](limit-shapes.md), [the closing checks](closing-checks-of-0.5.0.md), and for 0.6.0 [the promises](promise-check-on-0.6.0.md), [the scripts](bug-scripts-on-0.6.0.md) and [the closing checks](closing-checks-of-0.6.0.md) |
 | Paying less | [changing a view](changing-a-view.md), [shorter texts](shorter-texts.md) |
 | Correctness in 0.6.0 | [columns by name](columns-by-name.md), [declared thoughts](declared-thoughts.md), [a proof of sight](proof-of-sight.md) |
