@@ -20,6 +20,8 @@ One restored cluster did not start, since its console's port was in use, though 
 | Seconds | 74.40, 74.13, 74.13 | 74.73, 74.27, 73.99 |
 | The cluster's CPU, in seconds | 220, 228, 225 | 199, 193, 199 |
 
+In turn with the first version, 9b2b69e, the job took 74.51, 73.92 and 73.88 s against 74.04, 73.99 and 73.55. The cluster's CPU was 191, 196 and 190 s against 368, 366 and 366.
+
 | `bench night --seed 481208` | 27c4eb4b | 13d38868 |
 |---|---|---|
 | Million rows an hour | 178, 172, 186 | 222, 204, 223 |
@@ -34,7 +36,7 @@ One restored cluster did not start, since its console's port was in use, though 
 | The deadline's share of the live price | 52.7% | 52.7%, 53.1%, 53.3% |
 | Seconds that the cores waited for the host | 66, 463, 7 | 4, 28, 2 |
 
-**The analysts' tail is worse than in 0.5.0,** and than the 5 to 6 s of fe09cd9b. It lies in the first 30 s, which had a p99 of 12 to 15 s and lost 17 to 21 s of quota. After each of the three later faults the p99 was 2.2 to 4.1 s.
+**The analysts' tail is worse than in 0.5.0,** and than the 5 to 6 s of fe09cd9b. It lies in the first 35 s, where a worker is also slowed. Those had a p99 of 12 to 15 s and lost 17 to 21 s of quota. After each of the three later faults the p99 was 2.2 to 4.1 s.
 The new benchmark starts its scans at the moment of the submit, where the old one first logged them in. That may explain it, but we did not separate the two.
 
 ## Tests that are weaker than they were
