@@ -1,25 +1,19 @@
 package dev.lanternfish.runner;
 
-import java.io.File;
+import dev.lanternfish.runner.build.Modules;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.regex.MatchResult;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** A top-level class among a module's test sources, by its qualified name. */
 record TestClass(Path module, String name) {
-  private static final Pattern MODULE = Pattern.compile("<module>(.+)</module>");
-
   /** Those of every module that the checkout's pom.xml lists. */
   static List<TestClass> allIn(Path home) throws IOException {
     List<TestClass> classes = new ArrayList<>();
-    for (MatchResult listed :
-        MODULE.matcher(Files.readString(home.resolve("pom.xml"))).results().toList()) {
-      Path module = home.resolve(listed.group(1));
+    for (Path module : Modules.in(home)) {
       Path sources = module.resolve("src/test/java");
       if (Files.isDirectory(sources)) {
         try (Stream<Path> files = Files.walk(sources)) {
@@ -42,11 +36,5 @@ record TestClass(Path module, String name) {
 
   boolean isAcceptance() {
     return module.endsWith("acceptance");
-  }
-
-  /** The jars that the module's tests need, as the build has listed them. */
-  List<String> dependencies() throws IOException {
-    String listed = Files.readString(module.resolve("target/test-classpath"));
-    return List.of(listed.strip().split(File.pathSeparator));
   }
 }

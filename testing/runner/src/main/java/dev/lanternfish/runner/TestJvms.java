@@ -1,5 +1,6 @@
 package dev.lanternfish.runner;
 
+import dev.lanternfish.runner.build.Modules;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -53,7 +54,7 @@ record TestJvms(List<String> properties) {
 
   /** The jars that the class needs, and this module's own. */
   static List<String> jars(TestClass testClass) throws IOException {
-    Set<String> jars = new LinkedHashSet<>(testClass.dependencies());
+    Set<String> jars = new LinkedHashSet<>(Modules.dependencies(testClass.module()));
     jars.addAll(List.of(System.getProperty("java.class.path").split(File.pathSeparator)));
     return List.copyOf(jars);
   }
