@@ -23,13 +23,13 @@ record ClassArchive(Path module) {
   private static final String HEADERS = "-XX:+UseCompactObjectHeaders";
 
   /** Records the classes that a short session on a cluster loads, and archives them. */
-  Counts build(TestJvms jvms, List<String> tuning, Path log)
+  Counts build(TestJvms jvms, List<String> tuning, Session session)
       throws IOException, InterruptedException {
-    TestClass session = new TestClass(module, "dev.lanternfish.acceptance.ArchiveTraining");
+    TestClass training = new TestClass(module, "dev.lanternfish.acceptance.ArchiveTraining");
     Path lists = Files.createDirectories(folder().resolve("lists"));
     List<String> recording = new ArrayList<>(tuning);
     recording.add("-XX:DumpLoadedClassList=" + lists.resolve("%p"));
-    List<String> failures = jvms.run(session, ".*", recording, log).failures();
+    List<String> failures = jvms.run(training, ".*", recording, session).failures();
     if (!failures.isEmpty()) {
       return new Counts(0, 0, failures);
     }
@@ -45,8 +45,8 @@ record ClassArchive(Path module) {
             "-XX:SharedClassListFile=" + Files.write(folder().resolve("classes"), merged(lists)),
             "-XX:SharedArchiveFile=" + unfinished,
             "-cp",
-            String.join(File.pathSeparator, TestJvms.jars(session)));
-    Counts dumped = new Command(dump, module).run(log);
+            String.join(File.pathSeparator, TestJvms.jars(training)));
+    Counts dumped = session.run(dump, module);
     if (dumped.failures().isEmpty()) {
       Files.move(unfinished, file(), ATOMIC_MOVE);
     }

@@ -1,27 +1,25 @@
 package dev.lanternfish.runner;
 
 import java.io.IOException;
-import java.nio.file.Path;
 
 /**
  * A test class or a check, which can run beside any other.
  *
- * @param cores how many of the machine's are set aside for it while it runs
+ * @param version a checksum of the test's source
+ * @param cost what it used when it was last measured
+ * @param timeCritical whether it tests a rate or a deadline, which a starved node would miss
  */
-record Part(String name, int cores, Work work) {
-  /** A class and its cluster keep about 1.5 cores busy. */
-  private static final int USUAL_CORES = 2;
-
-  Part(String name, Work work) {
-    this(name, USUAL_CORES, work);
+record Part(String name, String version, Cost cost, boolean timeCritical, Work work) {
+  /** How many of the machine's cores are set aside for it. See journal/ci-time.md. */
+  double cores() {
+    return timeCritical ? Math.clamp(1.5 * cost.cores(), 2, 4) : cost.cores();
   }
 
-  /** Leaves room for its peaks, since a starved node misses deadlines. See journal/ci-time.md. */
-  Part withSpareCores() {
-    return new Part(name, 2 * cores, work);
+  boolean isNewOrChanged() {
+    return !version.equals(cost.version());
   }
 
   interface Work {
-    Counts run(Path log) throws IOException, InterruptedException;
+    Counts run(Session session) throws IOException, InterruptedException;
   }
 }

@@ -14,35 +14,31 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.Semaphore;
 
 /**
  * Runs parts in their order, and reports on them. A failure stops no other part.
  *
- * @param cores how many the running parts may take together
  * @param logs the folder for each part's output
  */
-record Schedule(int cores, Path logs, PrintStream out) {
+record Schedule(Capacity capacity, Path logs, PrintStream out) {
   private static final int SHOWN_LINES = 80;
 
-  record Result(String name, long seconds, Counts counts) {}
+  record Result(String name, Cost cost, Counts counts) {}
 
   /** Returns the results, the longest first. */
   List<Result> run(List<Part> parts) throws InterruptedException, ExecutionException {
     List<Result> results = new ArrayList<>();
-    Semaphore free = new Semaphore(cores);
     try (ExecutorService pool = Executors.newCachedThreadPool()) {
       List<Future<Result>> started = new ArrayList<>();
       for (Part part : parts) {
-        int taken = Math.min(part.cores(), cores);
-        free.acquire(taken);
+        capacity.take(part);
         started.add(
             pool.submit(
                 () -> {
                   try {
                     return run(part);
                   } finally {
-                    free.release(taken);
+                    capacity.release(part);
                   }
                 }));
       }
@@ -50,12 +46,12 @@ record Schedule(int cores, Path logs, PrintStream out) {
         results.add(result.get());
       }
     }
-    results.sort(comparing(Result::seconds).reversed());
+    results.sort(comparing(result -> -result.cost().seconds()));
     return results;
   }
 
   /** Lists every failure and the totals, and returns whether tests ran and nothing failed. */
-  boolean summarize(List<Result> results) {
+  boolean summarize(List<Result> results, Duration time) {
     Counts total = results.stream().map(Result::counts).reduce(Counts.NONE, Counts::plus);
     for (Result result : results) {
       if (!result.counts.failures().isEmpty()) {
@@ -63,16 +59,19 @@ record Schedule(int cores, Path logs, PrintStream out) {
         result.counts.failures().forEach(failure -> out.println("  " + failure));
       }
     }
-    out.printf("%n%s%n", total);
+    long cpuSeconds = results.stream().mapToLong(result -> result.cost().cpuSeconds()).sum();
+    out.printf(
+        "%nThe parts took %d s, and %d s of CPU.%n%s%n", time.toSeconds(), cpuSeconds, total);
     return total.failures().isEmpty() && !total.equals(Counts.NONE);
   }
 
   private Result run(Part part) throws IOException, InterruptedException {
     long start = System.nanoTime();
     Path log = Files.write(log(part.name()), new byte[0]);
+    Session session = new Session(log, part.timeCritical());
     Counts counts;
     try {
-      counts = part.work().run(log);
+      counts = part.work().run(session);
     } catch (IOException | RuntimeException e) {
       counts = Counts.failure(e.toString());
     }
@@ -80,7 +79,7 @@ record Schedule(int cores, Path logs, PrintStream out) {
     String outcome = counts.equals(Counts.NONE) ? "done" : counts.toString();
     String report = "%4d s  %s: %s%n".formatted(seconds, part.name(), outcome);
     out.print(counts.failures().isEmpty() ? report : report + excerpt(log));
-    return new Result(part.name(), seconds, counts);
+    return new Result(part.name(), session.cost(seconds, part.version()), counts);
   }
 
   /** The log from its first failed test on, or else its end. */

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.CRC32;
 
 /** A top-level class among a module's test sources, by its qualified name. */
 record TestClass(Path module, String name) {
@@ -32,6 +33,14 @@ record TestClass(Path module, String name) {
   /** The name in reports and lists, such as {@code acceptance.quota.QuotaTest}. */
   String shortName() {
     return name.replaceFirst("^dev\\.lanternfish\\.", "");
+  }
+
+  /** A checksum of its source. */
+  String version() throws IOException {
+    var checksum = new CRC32();
+    checksum.update(
+        Files.readAllBytes(module.resolve("src/test/java/" + name.replace('.', '/') + ".java")));
+    return "%08x".formatted(checksum.getValue());
   }
 
   boolean isAcceptance() {

@@ -33,9 +33,9 @@ record TestJvms(List<String> properties) {
    * @param methods a regular expression for the methods to run
    * @param tuning JVM options, which the class's clusters get too
    */
-  Counts run(TestClass testClass, String methods, List<String> tuning, Path log)
+  Counts run(TestClass testClass, String methods, List<String> tuning, Session session)
       throws IOException, InterruptedException {
-    Path counts = log.resolveSibling(log.getFileName() + ".counts");
+    Path counts = session.file("counts");
     List<String> words = new ArrayList<>(List.of(JAVA));
     words.addAll(COMMON);
     words.addAll(tuning);
@@ -43,7 +43,7 @@ record TestJvms(List<String> properties) {
     words.addAll(properties);
     words.addAll(List.of("-cp", classPath(testClass), RunClass.class.getName()));
     words.addAll(List.of(testClass.name(), methods, counts.toString()));
-    Counts exit = new Command(words, testClass.module()).run(log);
+    Counts exit = session.run(words, testClass.module());
     if (!Files.exists(counts)) {
       return exit.failures().isEmpty() ? Counts.failure("exited before its tests had ended") : exit;
     }

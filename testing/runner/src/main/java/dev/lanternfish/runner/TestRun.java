@@ -1,13 +1,13 @@
 package dev.lanternfish.runner;
 
 import static java.util.Comparator.comparing;
-import static java.util.stream.Collectors.toMap;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -23,7 +23,11 @@ import java.util.concurrent.ExecutionException;
 final class TestRun {
   private static final String ARCHIVE = "class archive";
 
-  private static final long BYTES_PER_CORE = 3L << 30;
+  /** A check has no source of its own. */
+  private static final String NO_VERSION = "-";
+
+  /** The rest is for the tests' files, and for parts that outgrow their last measurement. */
+  private static final double MEMORY_SHARE = 0.7;
 
   /** Most tests end before the optimizing compiler has earned what it costs. */
   private static final List<String> QUICK_COMPILER =
@@ -33,13 +37,15 @@ final class TestRun {
   private final ClassArchive archive = new ClassArchive(home.resolve("testing/acceptance"));
   private final List<String> arguments;
 
-  private TestRun(List<String> arguments) {
+  private final Map<String, Cost> costs = Cost.parse(entries("costs.txt"));
+
+  private TestRun(List<String> arguments) throws IOException {
     this.arguments = arguments;
   }
 
   static void main(String[] arguments)
       throws IOException, InterruptedException, ExecutionException {
-    Runtime.getRuntime().addShutdownHook(new Thread(Command::endAll));
+    Runtime.getRuntime().addShutdownHook(new Thread(Session::endAll));
     System.exit(new TestRun(Arrays.asList(arguments)).run() ? 0 : 1);
   }
 
@@ -52,15 +58,18 @@ final class TestRun {
       return false;
     }
     List<Part> parts = inOrder(parts(selection, classes));
-    int cores = property("cores").map(Integer::parseInt).orElseGet(TestRun::coresOfThisMachine);
+    var machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    int cores = property("cores").map(Integer::parseInt).orElse(machine.getAvailableProcessors());
+    long megabytes = (long) (MEMORY_SHARE * machine.getTotalMemorySize()) >> 20;
     Path logs = Files.createDirectories(home.resolve("target/test-logs"));
     System.out.printf("Running %d parts on %d cores, with logs in %s%n", parts.size(), cores, logs);
-    Schedule schedule = new Schedule(cores, logs, System.out);
+    Schedule schedule = new Schedule(new Capacity(cores, megabytes), logs, System.out);
+    long start = System.nanoTime();
     List<Schedule.Result> results = schedule.run(parts);
     Files.write(
-        home.resolve("target/durations.txt"),
-        results.stream().map(result -> result.seconds() + " " + result.name()).toList());
-    return schedule.summarize(results);
+        home.resolve("target/costs.txt"),
+        results.stream().map(result -> result.cost().line(result.name())).toList());
+    return schedule.summarize(results, Duration.ofNanos(System.nanoTime() - start));
   }
 
   private List<Part> parts(Selection selection, List<TestClass> classes) throws IOException {
@@ -70,24 +79,32 @@ final class TestRun {
       if (argument.startsWith("-D")) {
         properties.add(argument);
       } else {
-        parts.add(new Part(argument, new Command(List.of("bash", "-c", argument), home)::run));
+        parts.add(check(argument, session -> session.run(List.of("bash", "-c", argument), home)));
       }
     }
     TestJvms jvms = new TestJvms(properties);
     if (selection.equals(Selection.ALL)) {
-      parts.add(new Part(ARCHIVE, log -> archive.build(jvms, QUICK_COMPILER, log)));
+      parts.add(check(ARCHIVE, session -> archive.build(jvms, QUICK_COMPILER, session)));
     }
     Selection fullCompiler = new Selection(String.join(",", entries("full-compiler.txt")));
     for (TestClass test : classes) {
       if (selection.includes(test)) {
         boolean quick = !fullCompiler.includes(test);
         String methods = selection.methodsOf(test);
-        Part part =
-            new Part(test.shortName(), log -> jvms.run(test, methods, tuning(test, quick), log));
-        parts.add(test.isAcceptance() && !quick ? part.withSpareCores() : part);
+        parts.add(
+            new Part(
+                test.shortName(),
+                test.version(),
+                costs.getOrDefault(test.shortName(), Cost.UNKNOWN),
+                test.isAcceptance() && !quick,
+                session -> jvms.run(test, methods, tuning(test, quick), session)));
       }
     }
     return parts;
+  }
+
+  private Part check(String name, Part.Work work) {
+    return new Part(name, NO_VERSION, costs.getOrDefault(name, Cost.UNKNOWN), false, work);
   }
 
   private List<String> tuning(TestClass test, boolean quick) {
@@ -99,19 +116,15 @@ final class TestRun {
   }
 
   /**
-   * The archive goes first, since the others gain by it. Parts with spare cores follow, so that
-   * they have few neighbours. Among equals, new parts go first, since they may be long.
+   * The archive goes first, since the others gain by it. New and changed classes follow, since they
+   * are the likeliest to fail.
    */
-  private List<Part> inOrder(List<Part> parts) throws IOException {
-    Map<String, Integer> seconds =
-        entries("durations.txt").stream()
-            .map(line -> line.split(" ", 2))
-            .collect(toMap(fields -> fields[1], fields -> Integer.parseInt(fields[0])));
+  private static List<Part> inOrder(List<Part> parts) {
     return parts.stream()
         .sorted(
             comparing((Part part) -> !part.name().equals(ARCHIVE))
-                .thenComparing(part -> -part.cores())
-                .thenComparing(part -> -seconds.getOrDefault(part.name(), Integer.MAX_VALUE)))
+                .thenComparing(part -> !part.isNewOrChanged())
+                .thenComparing(part -> -part.cost().seconds()))
         .toList();
   }
 
@@ -128,11 +141,5 @@ final class TestRun {
         .filter(argument -> argument.startsWith(prefix))
         .map(argument -> argument.substring(prefix.length()))
         .findFirst();
-  }
-
-  private static int coresOfThisMachine() {
-    var machine = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-    long byMemory = machine.getTotalMemorySize() / BYTES_PER_CORE;
-    return Math.clamp(byMemory, 1, machine.getAvailableProcessors());
   }
 }

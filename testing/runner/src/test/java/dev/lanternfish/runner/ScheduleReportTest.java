@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;
@@ -71,43 +72,52 @@ class ScheduleReportTest {
     assertThat(passes(check("true"), part(KnownBugs.class, "misspelled"))).isFalse();
   }
 
-  @Test
-  void runningPartsFillTheCoresAndNoMore() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void runningPartsFillTheMachineAndNoMore(boolean byMemory) throws Exception {
     var taken = new AtomicInteger();
     var most = new AtomicInteger();
     var firstThree = new CountDownLatch(3);
     List<Part> parts = new ArrayList<>();
-    for (int cores : new int[] {4, 2, 2, 4, 4, 2, 2, 2, 2, 2}) {
+    for (int size : new int[] {4, 2, 2, 4, 4, 2, 2, 2, 2, 2}) {
       Part.Work work =
           _ -> {
-            most.accumulateAndGet(taken.addAndGet(cores), Math::max);
+            most.accumulateAndGet(taken.addAndGet(size), Math::max);
             firstThree.countDown();
             firstThree.await();
-            taken.addAndGet(-cores);
+            taken.addAndGet(-size);
             return Counts.NONE;
           };
-      parts.add(new Part("part " + parts.size(), cores, work));
+      Cost cost = byMemory ? new Cost(1, 1, 1000 * size, "") : new Cost(1, size, 1, "");
+      parts.add(new Part("part " + parts.size(), "", cost, false, work));
     }
 
-    assertThat(new Schedule(8, module, new PrintStream(output, true, UTF_8)).run(parts))
-        .hasSize(10);
+    assertThat(schedule(new Capacity(8, 8000)).run(parts)).hasSize(10);
     assertThat(most).hasValue(8);
   }
 
+  private Schedule schedule(Capacity capacity) {
+    return new Schedule(capacity, module, new PrintStream(output, true, UTF_8));
+  }
+
   private boolean passes(Part... parts) throws Exception {
-    Schedule schedule = new Schedule(1, module, new PrintStream(output, true, UTF_8));
-    return schedule.summarize(schedule.run(List.of(parts)));
+    Schedule schedule = schedule(new Capacity(1, 1));
+    return schedule.summarize(schedule.run(List.of(parts)), Duration.ZERO);
   }
 
   private Part check(String command) {
-    return new Part("check", new Command(List.of("bash", "-c", command), module)::run);
+    return part("check", session -> session.run(List.of("bash", "-c", command), module));
   }
 
   private Part part(Class<?> tests, String methods) {
     TestClass testClass = new TestClass(module, tests.getName());
-    return new Part(
+    return part(
         tests.getSimpleName(),
-        log -> new TestJvms(List.of()).run(testClass, methods, List.of(), log));
+        session -> new TestJvms(List.of()).run(testClass, methods, List.of(), session));
+  }
+
+  private static Part part(String name, Part.Work work) {
+    return new Part(name, "", Cost.UNKNOWN, false, work);
   }
 
   static class FailingCases {
