@@ -41,22 +41,18 @@ final class InsertBinder {
       FileStars.requirePlaces(input.fields(), fillable, "this INSERT");
     }
     target.checkWritten(Privilege.INSERT, target.inserted(filled, input.fields().size()));
-    BoundStatement.Append append =
-        append(
-            target,
-            filled,
-            input.over(
-                scope.findings().volatileReads().guardRows(input.rel(), input.query(), target)));
-    var checks = new PolicyChecks(target, append.query().rel(), append.query().outputs());
+    BoundStatement.Append append = append(target, filled, input);
+    var checks = new PolicyChecks(target, append.query().outputs());
     checks.checkNew(
         Privilege.INSERT,
         Terms.TRUE,
         target.isUnderPolicies()
             && Returning.readsRow(insert, target, scope, UnaryOperator.identity()));
+    Rel added = scope.findings().volatileReads().guardRows(input.rel(), input.query(), target);
     if (insert.returning().isEmpty()) {
-      return append.over(checks.guardedRows());
+      return append.over(checks.guardedRows(added));
     }
-    Query rows = new Query(checks.rel(), checks.newRow());
+    Query rows = new Query(checks.over(added), checks.newRow());
     return ChangedRows.rewrite(
         insert,
         target,

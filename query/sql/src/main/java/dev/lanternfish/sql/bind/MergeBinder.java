@@ -107,14 +107,6 @@ final class MergeBinder {
             new Rel.Compute(pairs, List.of(new Assignment(action, chosen))),
             Terms.compare("<>", action, NO_ACTION));
     List<Term> newRow = Streams.zip(branches.stream(), oldRow.stream(), Terms::choose).toList();
-    // Of several clauses, any may be needed only after another has written.
-    Query written = new Query(acting, actions == 1 ? writtenValues : List.of());
-    VolatileReads reads = outer.findings().volatileReads();
-    acting =
-        withSubqueries(
-            inserted.isEmpty() && deletes.isEmpty()
-                ? reads.guardUpdates(acting, written, target, updated)
-                : reads.guardRows(acting, written, target));
     Term deleted = Terms.or(deletes);
     Term actionName =
         Terms.choose(
@@ -129,12 +121,20 @@ final class MergeBinder {
             new Source(Rel.ONE_ROW, List.of(new Field(Returning.ACTION, actionName)), List.of()),
             Clause.FROM);
     UnaryOperator<Source> withSource = own -> source.with(own, own.rel());
-    var checks = new PolicyChecks(target, acting, newRow);
+    var checks = new PolicyChecks(target, newRow);
     if (target.isUnderPolicies()) {
       addChecks(checks, oldRow, Returning.readsRow(merge, target, withAction, withSource));
     }
+    // Of several clauses, any may be needed only after another has written.
+    Query written = new Query(acting, actions == 1 ? writtenValues : List.of());
+    VolatileReads reads = outer.findings().volatileReads();
+    acting =
+        withSubqueries(
+            inserted.isEmpty() && deletes.isEmpty()
+                ? reads.guardUpdates(acting, written, target, updated)
+                : reads.guardRows(acting, written, target));
     Returning returning =
-        Returning.bind(merge, target, checks.rel(), checks.newRow(), withAction, withSource);
+        Returning.bind(merge, target, checks.over(acting), checks.newRow(), withAction, withSource);
     return ChangedRows.rewrite(merge, target, returning, place, checks.guarding(deleted), inserted);
   }
 

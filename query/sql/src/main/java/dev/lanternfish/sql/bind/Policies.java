@@ -23,10 +23,12 @@ final class Policies {
    * The rows of a scan that all these commands may reach. They stand behind a barrier, as those of
    * a view do that hides rows.
    */
-  static Rel restrict(Rel.Scan scan, List<RowPolicies> commands, Environment environment) {
+  static Rel restrict(
+      QualifiedName table, Rel.Scan scan, List<RowPolicies> commands, Environment environment) {
     Rel.Scan whole = withAllColumns(scan, commands.getFirst().source());
     // A policy reads copies, so that its columns do not count among those that the statement reads.
     Output row = Output.of(whole, whole.variables()).computed();
+    environment.findings().volatileReads().note(new VolatileReads.Read(table, row.values()));
     List<Term> conditions = new ArrayList<>();
     for (RowPolicies policies : commands) {
       requirements(policies, RowPolicies.Policy::using, row.values(), environment)

@@ -2,6 +2,7 @@ package dev.lanternfish.sql.bind;
 
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
@@ -19,22 +20,28 @@ import org.jspecify.annotations.Nullable;
 final class PolicyChecks {
   private final Target target;
   private final List<Term> newRow;
-  private Rel rel;
+  private final List<List<Assignment>> computations = new ArrayList<>();
 
   /** Pairs of a violation and its message. */
   private record Check(Term violated, String message) {}
 
   private final List<Check> checks = new ArrayList<>();
 
-  PolicyChecks(Target target, Rel rows, List<Term> newRow) {
+  PolicyChecks(Target target, List<Term> newRow) {
     this.target = target;
-    this.rel = rows;
     // Computed once, so that what is checked is what is stored.
     this.newRow = target.isUnderPolicies() ? computed(newRow) : newRow;
   }
 
-  /** Ask once all checks are added. */
-  Rel rel() {
+  /**
+   * The write's rows, with what the checks read. They come last, so that whatever guards them has
+   * seen the policies' conditions.
+   */
+  Rel over(Rel rows) {
+    Rel rel = rows;
+    for (List<Assignment> assignments : computations) {
+      rel = new Rel.Compute(rel, assignments);
+    }
     return rel;
   }
 
@@ -85,7 +92,8 @@ final class PolicyChecks {
   }
 
   /** The new rows, for a write that stores nothing else. */
-  Query guardedRows() {
+  Query guardedRows(Rel rows) {
+    Rel rel = over(rows);
     if (checks.isEmpty()) {
       return new Query(rel, newRow);
     }
@@ -120,8 +128,8 @@ final class PolicyChecks {
   }
 
   private List<Term> computed(List<Term> row) {
-    Output computed = target.named(rel, row).computed();
-    rel = computed.rel();
+    Output computed = target.named(Rel.ONE_ROW, row).computed();
+    computations.add(((Rel.Compute) computed.rel()).assignments());
     return computed.values();
   }
 }

@@ -52,7 +52,8 @@ record StoredRows(
         commands.stream().flatMap(command -> target.policies(command).stream()).toList();
     return policies.isEmpty()
         ? all()
-        : Policies.restrict((Rel.Scan) all(), policies, target.environment());
+        : Policies.restrict(
+            target.table().name(), (Rel.Scan) all(), policies, target.environment());
   }
 
   /** Whether the statement has read any of their columns so far. */

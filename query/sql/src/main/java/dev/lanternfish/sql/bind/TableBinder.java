@@ -99,7 +99,9 @@ final class TableBinder {
         && !(policies == null ? catalog.isOpenToUser(table) : policies.openToUser())) {
       environment.findings().noteHiddenSource();
     }
-    return policies == null ? scan : Policies.restrict(scan, List.of(policies), environment);
+    return policies == null
+        ? scan
+        : Policies.restrict(table.name(), scan, List.of(policies), environment);
   }
 
   private static Relation asOf(Relation relation, Expression time, Scope scope) {

@@ -53,14 +53,17 @@ final class UpdateBinder {
                 assigned.values()::getOrDefault)
             .toList();
     Rel matched = binder.withOneMatch();
+    var checks = new PolicyChecks(target, newRow);
+    checks.checkNew(Privilege.UPDATE, Terms.TRUE, binder.readsUnderPolicies.get());
     Query written = new Query(assigned.over(matched, Terms.TRUE), newRow);
     Rel changed =
         root.findings()
             .volatileReads()
             .guardUpdates(matched, written, target, assigned.values().keySet());
-    var checks = new PolicyChecks(target, assigned.over(changed, Terms.TRUE), newRow);
-    checks.checkNew(Privilege.UPDATE, Terms.TRUE, binder.readsUnderPolicies.get());
-    return binder.rewrite(checks.rel(), checks.guarding(Terms.FALSE), checks.newRow());
+    return binder.rewrite(
+        checks.over(assigned.over(changed, Terms.TRUE)),
+        checks.guarding(Terms.FALSE),
+        checks.newRow());
   }
 
   static BoundStatement delete(Change.Delete delete, Scope root) {

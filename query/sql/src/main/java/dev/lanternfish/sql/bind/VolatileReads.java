@@ -31,7 +31,7 @@ import java.util.stream.Stream;
  */
 final class VolatileReads {
   /** A scan, with a variable for each of the table's first columns. */
-  record Read(QualifiedName table, List<Variable> columns) {}
+  record Read(QualifiedName table, List<? extends Term> columns) {}
 
   /** A point in the binding, by the lengths that the three lists had. */
   record Mark(int reads, int calls, int shared) {}

@@ -77,7 +77,7 @@ record JobCaller(
         && !(change instanceof DataStatement.Insert)) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "the job changes rows and reads current_user or a catalog, but was written by \"%s\" and now runs as \"%s\": drop the job and submit it again"
+          "the job changes rows and reads current_user, a catalog or a table with row-level security, but was written by \"%s\" and now runs as \"%s\": check its statement, and give it again with ALTER JOB ... AS"
               .formatted(author, viewer.user()));
     }
   }

@@ -8,7 +8,6 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -98,12 +97,21 @@ record BindingPlace(
     return !conditions.isEmpty() && (conditions.getLast().equals(text) || lender().isEmpty());
   }
 
-  AllowedRows allowedRows(RelationEntry table, Privilege command, Supplier<Viewer> viewer) {
+  /**
+   * The user's own policies choose rows as {@code current_user} does. That holds for one who is
+   * exempt too, since whoever wrote the statement may not have been.
+   */
+  AllowedRows allowedRows(RelationEntry table, Privilege command, StatementScope scope) {
     if (!table.access().rowSecurity().enabled()) {
       return AllowedRows.ALL;
     }
-    String role = lender().map(view -> view.access().owner()).orElse(viewer.get().user());
-    return viewer.get().principalOf(role).allowedRows(command, table.access());
+    Viewer viewer = scope.viewer();
+    return lender()
+        .map(view -> view.access().owner())
+        .filter(owner -> !owner.equals(viewer.user()))
+        .map(viewer::principalOf)
+        .orElseGet(scope::principal)
+        .allowedRows(command, table.access());
   }
 
   private @Nullable RelationEntry foreignIn(RelationEntry entry, Viewer viewer) {

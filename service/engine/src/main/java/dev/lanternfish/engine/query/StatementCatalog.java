@@ -331,7 +331,7 @@ public final class StatementCatalog implements BinderCatalog {
 
   /** The policies are those of whoever {@link #require} asks for the privilege. */
   private AllowedRows allowedRows(RelationEntry table, Privilege command) {
-    return place.allowedRows(table, command, scope::viewer);
+    return place.allowedRows(table, command, scope);
   }
 
   @Override

@@ -12,6 +12,9 @@ import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.engine.session.LocalSession;
 import dev.lanternfish.store.InMemoryStore;
+import java.util.List;
+import java.util.Random;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -246,6 +249,83 @@ class JobsAcrossChangesTest {
     assertFails(bo, "RESUME JOB j", "55000");
   }
 
+  /** Z6600. Whether a policy binds the heir, and whether any is left, makes no difference. */
+  @Test
+  void aHandedOnScheduleChangesNoRowsThatPoliciesChoseForItsAuthor() {
+    List<String> writes =
+        List.of(
+            "DELETE FROM t@",
+            "UPDATE t@ SET n = NULL",
+            "MERGE INTO t@ t USING plain p ON p.n = t.n WHEN NOT MATCHED BY SOURCE THEN DELETE",
+            "DELETE FROM plain WHERE n IN (TABLE t@)",
+            "DELETE FROM plain WHERE n NOT IN (TABLE own@)",
+            "UPDATE plain SET n = greatest_of@()",
+            "MERGE INTO plain p USING t@ t ON p.n = t.n WHEN MATCHED THEN DELETE");
+    List<String> policies =
+        List.of("USING (n = current_user)", "TO ana@ USING (n < 'm')", "USING (n < 'm')");
+    List<String> heirs = List.of("admin", "bo", "keeper");
+    node.run("CREATE USER keeper");
+    node.run("CREATE TABLE plain (n text)");
+    node.run("GRANT ALL ON plain TO PUBLIC");
+    var random = new Random(6600);
+    int cases = writes.size() * heirs.size();
+    for (int i = 0; i < cases; i++) {
+      String number = "" + i;
+      UnaryOperator<String> numbered = sql -> sql.replace("@", number);
+      Stream.of(
+              "CREATE USER ana@",
+              "CREATE TABLE t@ (n text)",
+              "ALTER TABLE t@ OWNER TO keeper",
+              "GRANT ALL ON t@ TO PUBLIC",
+              "ALTER TABLE t@ ENABLE ROW LEVEL SECURITY",
+              "CREATE POLICY p ON t@ " + policies.get(random.nextInt(policies.size())))
+          .map(numbered)
+          .forEach(node::run);
+      Stream.of(
+              "CREATE VIEW own@ AS TABLE t@",
+              "CREATE FUNCTION greatest_of@() RETURNS text RETURN (SELECT max(n) FROM t@)",
+              "SUBMIT JOB j@ SCHEDULE '0 2 * * *' AS " + writes.get(i % writes.size()))
+          .map(numbered)
+          .forEach(sql -> node.runAs("ana" + number, sql));
+      Stream.of(
+              "REASSIGN OWNED BY ana@ TO " + heirs.get(i / writes.size()),
+              "DROP OWNED BY ana@",
+              "DROP USER ana@")
+          .map(numbered)
+          .forEach(node::run);
+    }
+    tick("j" + (cases - 1));
+
+    try (LocalSession admin = node.coordinator.openLocal("admin", "test")) {
+      for (int i = 0; i < cases; i++) {
+        assertThat(node.job("j" + i).state()).as("j" + i).isEqualTo(JobEntry.State.FAILED);
+        assertFails(admin, "WAIT FOR JOB j" + i, "55000");
+      }
+    }
+  }
+
+  @Test
+  void aHandedOnScheduleUnderPoliciesRunsOnceItsHeirHasGivenItsStatement() throws Exception {
+    String write = "DELETE FROM reg USING generate_series(1, 9) g WHERE n = g::text";
+    startHandedOnSchedule(write, "ALTER TABLE reg ENABLE ROW LEVEL SECURITY");
+    assertFails(bo, "WAIT FOR JOB j", "55000");
+
+    bo.query("ALTER JOB j AS " + write);
+    bo.query("RUN JOB j");
+    assertThat(node.nextPlan().context.user()).isEqualTo("bo");
+  }
+
+  @Test
+  void aHandedOnScheduleStillChangesRowsByThePoliciesOfAThirdUsersView() throws Exception {
+    node.run("CREATE TABLE t (n text)");
+    node.run("ALTER TABLE t ENABLE ROW LEVEL SECURITY");
+    node.run("CREATE VIEW lent AS TABLE t");
+    node.run("GRANT SELECT ON lent TO PUBLIC");
+    startHandedOnSchedule("DELETE FROM reg WHERE n IN (TABLE lent)");
+
+    assertThat(node.nextPlan().context.user()).isEqualTo("bo");
+  }
+
   @Test
   void aHandedOnScheduleThatOnlyAddsRowsRunsAsItsHeirAndCanBeHandedOnAgain() throws Exception {
     startHandedOnSchedule("INSERT INTO reg TABLE listed");
@@ -257,13 +337,18 @@ class JobsAcrossChangesTest {
     resumeAndCommit();
   }
 
-  private void startHandedOnSchedule(String write) {
+  private void startHandedOnSchedule(String write, String... definitions) {
     ana.query("CREATE TABLE reg (n text)");
     ana.query("CREATE VIEW listed AS SELECT tablename::text FROM pg_tables");
+    Stream.of(definitions).forEach(ana::query);
     ana.query("SUBMIT JOB j SCHEDULE '0 2 * * *' AS " + write);
     node.run("REASSIGN OWNED BY ana TO bo");
+    tick("j");
+  }
+
+  private void tick(String schedule) {
     var catalog = new CatalogView(node.catalog.snapshot());
-    node.tick(requireNonNull(catalog.require(Schedule.KEYSPACE, "j").next()));
+    node.tick(requireNonNull(catalog.require(Schedule.KEYSPACE, schedule).next()));
   }
 
   @Test
