@@ -45,6 +45,9 @@ public final class PlannedQuery {
   /** Whether {@link #report} may be shown, though rows are hidden. */
   private boolean pricesVisibleRows;
 
+  /** Whether a cancel stopped {@link #prepareText}, which the record must then not finish. */
+  private volatile boolean textWasGivenUp;
+
   PlannedQuery(
       DistributedPlan plan,
       PlanText text,
@@ -103,12 +106,15 @@ public final class PlannedQuery {
     return resume.apply(after, decision);
   }
 
-  /** The same plan, which prints the tree of another, whatever is decided about it later. */
+  /**
+   * The same plan, which prints the tree of another, whatever is decided about it later. Its counts
+   * do not fit that tree, so it shows none, even if its barriers were planned away.
+   */
   PlannedQuery shownAs(Supplier<PlannedQuery> other) {
     var same =
         new PlannedQuery(
             plan,
-            text.showsRows() ? other.get().text : text,
+            text.withoutRows(),
             sites,
             report,
             proxySites,
@@ -117,13 +123,18 @@ public final class PlannedQuery {
             estimator,
             sampling,
             resume.andThen(decided -> decided.shownAs(other)));
-    same.shown = () -> other.get().text;
+    same.shown = () -> other.get().text.withoutRows();
     return same;
   }
 
   /** Makes the tree that is printed, so that this can be done while the plan runs. */
   public void prepareText() {
-    var _ = shown.get();
+    try {
+      var _ = shown.get();
+    } catch (RuntimeException e) {
+      textWasGivenUp = true;
+      throw e;
+    }
   }
 
   /** False if a view hides rows from the user. */
@@ -206,8 +217,9 @@ public final class PlannedQuery {
    */
   public List<String> explainAnalyze(
       List<List<Long>> rowsByNode, Map<Integer, CallStats> callsBySite, CallStats samples) {
+    List<String> tree = textWasGivenUp ? List.of() : shown.get().lines(rowsByNode);
     return Stream.concat(
-            shown.get().lines(rowsByNode).stream(),
+            tree.stream(),
             new CallReport(sites, Map.of(), List.of())
                 .measured(callsBySite, samples, text.showsRows()).stream())
         .toList();

@@ -32,13 +32,9 @@ import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** What a transaction has staged, and what must happen once that commits. For one thread. */
 public final class SqlTransaction implements AutoCloseable {
-  private static final Logger LOG = LoggerFactory.getLogger(SqlTransaction.class);
-
   /** A point to roll back to. */
   public record Mark(
       Transaction.Savepoint savepoint,
@@ -382,18 +378,9 @@ public final class SqlTransaction implements AutoCloseable {
     }
     writeHeldRows();
     long version = staged.commit(last::changeOf).version();
-    List<Notice> warnings = new ArrayList<>();
-    for (LongConsumer followUp : followUps) {
-      try {
-        followUp.accept(version);
-      } catch (RuntimeException e) {
-        LOG.warn("A step after the commit of catalog version {} failed", version, e);
-        warnings.add(
-            Notice.warning(
-                SqlState.WARNING, "committed, but " + SqlException.from(e).getMessage()));
-      }
-    }
-    return warnings;
+    var after = new AfterCommit();
+    followUps.forEach(followUp -> after.run(() -> followUp.accept(version)));
+    return after.warnings();
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.lanternfish.planner.explain;
 
+import com.google.common.base.Suppliers;
+import com.google.common.collect.ImmutableMultiset;
+import com.google.common.collect.Multiset;
 import dev.lanternfish.plan.DistributedPlan;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.PlanNode;
@@ -10,6 +13,7 @@ import java.util.ArrayList;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.function.Supplier;
 
 /** Prints a plan as one tree, with each fragment under the node that reads it. */
 public final class PlanText {
@@ -20,11 +24,23 @@ public final class PlanText {
   /** False if the figures would count rows that a view hides from the user. */
   private final boolean showsRows;
 
+  /** How many sources read each fragment. */
+  private final Supplier<Multiset<Integer>> readers = Suppliers.memoize(this::countReaders);
+
   public PlanText(DistributedPlan plan, Annotations annotations, ZoneId zone, boolean showsRows) {
+    this(plan, annotations, new NodeText(annotations, zone), showsRows);
+  }
+
+  private PlanText(
+      DistributedPlan plan, Annotations annotations, NodeText nodes, boolean showsRows) {
     this.showsRows = showsRows;
     this.plan = plan;
     this.annotations = annotations;
-    this.nodes = new NodeText(annotations, zone);
+    this.nodes = nodes;
+  }
+
+  public PlanText withoutRows() {
+    return new PlanText(plan, annotations, nodes, false);
   }
 
   public boolean showsRows() {
@@ -77,7 +93,7 @@ public final class PlanText {
           lines.add(heading + ", shared rows " + (shared.indexOf(id) + 1) + " again");
           continue;
         }
-        if (plan.isShared(fragment)) {
+        if (readers.get().count(id) > 1) {
           shared.add(id);
           heading += ", shared rows " + shared.size();
         }
@@ -89,6 +105,13 @@ public final class PlanText {
     lines.add(indent + text.getFirst() + (showsRows ? rows : ""));
     text.stream().skip(1).forEach(detail -> lines.add(deeper + "| " + detail));
     node.inputs().forEach(input -> print(input, deeper, actual, shared, lines));
+  }
+
+  private Multiset<Integer> countReaders() {
+    return plan.fragments().stream()
+        .flatMap(reader -> reader.remoteSources().stream())
+        .flatMap(source -> source.fragments().stream())
+        .collect(ImmutableMultiset.toImmutableMultiset());
   }
 
   private String exchange(Fragment sender) {

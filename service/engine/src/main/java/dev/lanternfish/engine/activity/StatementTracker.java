@@ -167,26 +167,33 @@ public final class StatementTracker {
         .forEach(each -> each.cancel(reason));
   }
 
-  /** Stops whatever the statement still runs. Returns false if it had already ended. */
+  /**
+   * Stops whatever the statement still runs. It throws nothing, since the statement's outcome is
+   * settled by now. Returns false if it had already ended.
+   */
   public boolean end(TrackedStatement tracked, @Nullable SqlException error) {
     // A write that has committed is finished, even if its client has gone or cannot be told.
     boolean committed = running.get(tracked) instanceof Running write && write.hasCommitted();
     if (!tracked.end(committed ? null : error)) {
       return false;
     }
-    limits.settle(tracked);
     if (error != null && error.state() == SqlState.INTERNAL_ERROR) {
       LOG.error("Statement {} hit an internal error", tracked.id(), error);
     }
+    tracked.tidyUp(() -> limits.settle(tracked));
     if (running.get(tracked) instanceof Running run) {
-      QueryInfo ended = tracked.info(coordinators.self().name(), run.origin().listed());
-      recorder.recordEnd(tracked, run, ended);
-      if (run.origin().listed()) {
-        remember(tracked, run, ended);
-      }
+      tracked.tidyUp(() -> record(tracked, run));
       running.remove(tracked);
     }
     return true;
+  }
+
+  private void record(TrackedStatement tracked, Running run) {
+    QueryInfo ended = tracked.info(coordinators.self().name(), run.origin().listed());
+    recorder.recordEnd(tracked, run, ended);
+    if (run.origin().listed()) {
+      remember(tracked, run, ended);
+    }
   }
 
   /** See {@link StatementRecorder#awaitRecord}. */

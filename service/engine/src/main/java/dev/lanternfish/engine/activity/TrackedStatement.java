@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.activity;
 
+import static java.util.Objects.requireNonNull;
+
 import com.google.common.base.Ascii;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Streams;
@@ -47,13 +49,17 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One statement from its start to its end: the way to cancel it, and its figures. Thread-safe. */
 public final class TrackedStatement {
+  private static final Logger LOG = LoggerFactory.getLogger(TrackedStatement.class);
   private static final double ALMOST_DONE = 0.99;
   private static final int MAX_TEXT_LENGTH = 20_000;
   private static final DateTimeFormatter ID_TIME =
@@ -460,11 +466,20 @@ public final class TrackedStatement {
     if (ended != null) {
       return false;
     }
-    detach();
+    tidyUp(this::detach);
     failure = error == null ? null : Failure.of(error).withoutRow();
     ended = Instant.now();
     over.complete(null);
     return true;
+  }
+
+  /** Takes a step that only cleans up or describes, and so must not change the outcome. */
+  void tidyUp(Runnable step) {
+    try {
+      step.run();
+    } catch (RuntimeException | VirtualMachineError | AssertionError e) {
+      LOG.error("A step in the record of statement {} failed", id, e);
+    }
   }
 
   /** Takes a quick action, which runs at once if it has ended already. */
@@ -631,7 +646,14 @@ public final class TrackedStatement {
         stats == null || hidesRows ? 0 : stats.bufferedBytes(),
         sites(),
         failure,
-        withPlan ? cut(String.join("\n", analyzedPlan())) : null);
+        withPlan ? planForRecord() : null);
+  }
+
+  /** Without its plan, a statement still has a record, and others can still be listed. */
+  private String planForRecord() {
+    var text = new AtomicReference<>("The plan could not be printed.");
+    tidyUp(() -> text.set(cut(String.join("\n", analyzedPlan()))));
+    return requireNonNull(text.get());
   }
 
   private QueryInfo.State state(boolean queued) {

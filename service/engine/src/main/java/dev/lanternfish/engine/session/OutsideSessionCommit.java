@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.session;
 
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.catalog.AfterCommit;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.StagedOutsideWrite;
 import dev.lanternfish.core.SqlException;
@@ -38,12 +39,9 @@ record OutsideSessionCommit(
       }
       throw e;
     }
-    try {
-      store.commit(keepRecords::changeOf);
-      return List.of();
-    } catch (SqlException e) {
-      return List.of(Notice.warning(SqlState.WARNING, "committed, but " + e.getMessage()));
-    }
+    var after = new AfterCommit();
+    after.run(() -> store.commit(keepRecords::changeOf));
+    return after.warnings();
   }
 
   @Override

@@ -2,7 +2,9 @@ package dev.lanternfish.engine.session;
 
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.Iterables;
 import com.google.common.util.concurrent.Uninterruptibles;
+import dev.lanternfish.catalog.AfterCommit;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.RoleEntry;
@@ -24,6 +26,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -360,27 +363,27 @@ final class TransactionBlock {
   }
 
   private void commit() {
-    snapshot.ifTaken().ifPresent(this::commitWork);
-    writes.settleAll(QueryInfo.State.FINISHED);
+    Optional<SqlTransaction> work = snapshot.ifTaken();
+    List<Notice> warnings = work.map(this::commitWork).orElse(List.of());
+    var after = new AfterCommit();
+    after.run(() -> writes.settleAll(QueryInfo.State.FINISHED));
+    after.run(
+        () ->
+            work.filter(SqlTransaction::hasChanges)
+                .ifPresent(staged -> host.committed(staged.catalog())));
+    after.run(snapshot::close);
     host.holdCursors();
     settings = settings.committed();
-    end();
+    after.run(this::end);
+    Iterables.concat(warnings, after.warnings()).forEach(host::notice);
   }
 
-  private void commitWork(SqlTransaction work) {
+  /** Returns the warnings for the client. */
+  private List<Notice> commitWork(SqlTransaction work) {
     work.writeHeldRows(host::unlessCancelled);
     work.pauseWith(this::pause);
     rerun.reservation().ifPresent(work::commitUnder);
-    Edit keepRecords = services.audit().keep(work.hasChanges() ? writes.records() : List.of());
-    List<Notice> warnings = commit(work, keepRecords);
-    // At once, since telling the client can fail.
-    writes.settleAll(QueryInfo.State.FINISHED);
-    if (work.hasChanges()) {
-      host.committed(work.catalog());
-    }
-    snapshot.close();
-    rerun.clear();
-    warnings.forEach(host::notice);
+    return commit(work, services.audit().keep(work.hasChanges() ? writes.records() : List.of()));
   }
 
   private List<Notice> commit(SqlTransaction staged, Edit keepRecords) {
@@ -422,17 +425,20 @@ final class TransactionBlock {
   }
 
   private void end() {
-    writes.settleAll(QueryInfo.State.ROLLED_BACK);
-    host.closePortalsAfter(0);
-    snapshot.close();
-    rerun.clear();
-    savepoints.startAfresh(settings);
-    savepointFailure = null;
-    hasRun = false;
-    clockReaders = 0;
-    started = null;
-    restarted = false;
-    status = Status.IDLE;
+    try {
+      writes.settleAll(QueryInfo.State.ROLLED_BACK);
+      host.closePortalsAfter(0);
+    } finally {
+      savepointFailure = null;
+      hasRun = false;
+      clockReaders = 0;
+      started = null;
+      restarted = false;
+      status = Status.IDLE;
+      rerun.clear();
+      savepoints.startAfresh(settings);
+      snapshot.close();
+    }
   }
 
   private void setModes(TransactionStatement.Modes modes) {

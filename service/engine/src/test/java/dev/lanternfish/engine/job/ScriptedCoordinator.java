@@ -66,6 +66,7 @@ public final class ScriptedCoordinator implements AutoCloseable {
     final Submitter submitter;
     final CompletableFuture<Void> end = new CompletableFuture<>();
     volatile long calls;
+    volatile List<List<Long>> rowsByNode = List.of();
 
     Plan(StatementContext context, Submitter submitter) {
       this.submitter = submitter;
@@ -94,7 +95,7 @@ public final class ScriptedCoordinator implements AutoCloseable {
           0,
           0,
           0,
-          List.of(),
+          rowsByNode,
           Map.of(0, new CallStats(calls, 0, 0, 0, 0, 0, 0, 0)),
           Map.of());
     }

@@ -28,8 +28,11 @@ import java.nio.file.Files;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.util.Base64;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.Set;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -192,6 +195,115 @@ class RowPoliciesTest {
     assertFails(ana, "UPDATE t SET region = ai_summarize(body)", DENIED)
         .hasMessageContaining("new row violates row-level security policy for table \"t\"");
     assertFails(ana, "INSERT INTO t (region) VALUES ('eu'), ('us')", DENIED);
+  }
+
+  /** Z6601. The plain way is to write the condition in the statement, where it is refused. */
+  @Test
+  void aVolatileFunctionInAPolicyIsRefusedAsInTheStatement() throws Exception {
+    keeper.run(
+        """
+        CREATE TABLE u (id int, n int); CREATE VIEW whole AS TABLE u; GRANT ALL ON u, whole TO ana;
+        ALTER TABLE u ENABLE ROW LEVEL SECURITY; CREATE POLICY every ON u USING (true)""");
+    List<String> reads =
+        List.of(
+            "NOT EXISTS (SELECT FROM whole WHERE id = x + 100)",
+            "(SELECT sum(id) FROM whole) < x + 1000",
+            "(SELECT count(*) FROM t) > x");
+    List<List<String>> writes =
+        List.of(
+            List.of(
+                "INSERT", "INSERT INTO u SELECT id, 0 FROM generate_series(7, 6 + #) id WHERE @"),
+            List.of("UPDATE", "UPDATE u SET id = id + 10 WHERE id <= # AND @"),
+            List.of("UPDATE", "UPDATE u SET n = 1 WHERE id <= # AND @ RETURNING id"),
+            List.of(
+                "INSERT",
+                "MERGE INTO u USING (SELECT id AS k FROM generate_series(7, 6 + #) id WHERE @) s ON id = k WHEN NOT MATCHED THEN INSERT VALUES (k, 0)"),
+            List.of(
+                "UPDATE",
+                "MERGE INTO u USING generate_series(1, #) k ON id = k WHEN MATCHED AND @ THEN UPDATE SET id = k + 10"),
+            List.of(
+                "DELETE",
+                "MERGE INTO u USING generate_series(1, #) k ON id = k WHEN MATCHED AND @ THEN DELETE"));
+    var random = new Random(6601);
+    Set<String> outcomes = new HashSet<>();
+    for (int i = 0; i < 24; i++) {
+      String command = writes.get(i % writes.size()).getFirst();
+      String write =
+          writes.get(i % writes.size()).getLast().replace("#", random.nextInt(4) == 0 ? "1" : "3");
+      String function =
+          "CREATE OR REPLACE FUNCTION passes(x int) RETURNS boolean %s RETURN %s"
+              .formatted(
+                  random.nextInt(4) == 0 ? "STABLE" : "", reads.get(random.nextInt(reads.size())));
+      keeper.run("DROP POLICY IF EXISTS tested ON u; " + function);
+      String plain = outcomeInU(write.replace("@", "passes(id)"));
+      keeper.run(
+          "CREATE POLICY tested ON u AS RESTRICTIVE FOR %s %s (passes(id))"
+              .formatted(command, command.equals("DELETE") ? "USING" : "WITH CHECK"));
+
+      assertThat(outcomeInU(write.replace("@", "true")))
+          .as(write + " after " + function)
+          .isEqualTo(plain);
+      outcomes.add(plain);
+    }
+    assertThat(outcomes).contains(REFUSED).hasSizeGreaterThan(3);
+  }
+
+  /** The rows that a write leaves, or its error. */
+  private String outcomeInU(String write) throws SQLException {
+    keeper.run("TRUNCATE u; INSERT INTO u SELECT id, 0 FROM generate_series(1, 3) id");
+    return catchThrowable(() -> ana.run(write)) instanceof SQLException e
+        ? e.getSQLState()
+        : keeper.rows("TABLE u ORDER BY id").toString();
+  }
+
+  /** Z6840. */
+  @Test
+  void aVolatileFunctionReadsTheColumnsOfItsTablesPolicies() throws Exception {
+    keeper.run(
+        """
+        CREATE POLICY unused ON t AS RESTRICTIVE FOR SELECT USING (spare = 0);
+        CREATE FUNCTION unused_rows() RETURNS int RETURN (SELECT count(*) FROM t)""");
+
+    assertFails(ana, "UPDATE t SET spare = unused_rows()", REFUSED);
+    ana.run("UPDATE t SET body = unused_rows()");
+    assertThat(count(ana, "t WHERE body = '50'")).isEqualTo(50);
+  }
+
+  /** Z6450 and Z6613. The plain way reads a copy of the visible rows. */
+  @Test
+  void aStatementWhoseHiddenRowsArePlannedAwayEndsAsAnyOther() throws Exception {
+    keeper.run(
+        """
+        CREATE VIEW shown AS SELECT * FROM t WHERE region = 'eu'; CREATE TABLE copied AS TABLE shown;
+        CREATE TABLE few AS SELECT * FROM generate_series(1, 20) id; CREATE TABLE ledger (n bigint);
+        GRANT ALL ON shown, copied, few, ledger TO ana""");
+    List<String> sources =
+        List.of(
+            "few WHERE 'all' = 'all' OR id IN (SELECT id FROM @)",
+            "few WHERE NOT (false AND EXISTS (SELECT FROM @ x WHERE x.id = few.id))",
+            "few LEFT JOIN @ x ON false",
+            "few WHERE few.id < CASE WHEN true THEN 9 ELSE (SELECT max(id) FROM @) END");
+    List<String> statements =
+        List.of(
+            "SELECT few.id FROM % ORDER BY 1 LIMIT 2",
+            "INSERT INTO ledger SELECT count(*) FROM % RETURNING n",
+            "INSERT INTO ledger SELECT DISTINCT few.id / 30 FROM % RETURNING n");
+    var random = new Random(6450);
+    for (int i = 0; i < 12; i++) {
+      String statement = statements.get(i % 3).replace("%", sources.get(i / 3));
+      String hiding = statement.replace("@", random.nextBoolean() ? "t" : "shown");
+
+      assertThat(ana.rows(hiding)).as(hiding).isEqualTo(ana.rows(statement.replace("@", "copied")));
+      assertThat(ana.rows("EXPLAIN " + hiding).toString())
+          .contains("nominal size")
+          .doesNotContain("rows ~");
+    }
+    ana.run(
+        "MERGE INTO t USING few ON false WHEN NOT MATCHED THEN INSERT (id, region) VALUES (0, 'eu')");
+    assertThat(count(admin, "ledger")).isEqualTo(16);
+    assertThat(count(admin, "t WHERE id = 0")).isEqualTo(20);
+    assertThat(count(admin, "system.query_plans WHERE plan LIKE '%could not be printed%'"))
+        .isZero();
   }
 
   @Test
