@@ -17,10 +17,10 @@ import java.io.IOException;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** A stored record: JSON of the form {@code {"format":5,"crc32c":"...","content":...}}. */
+/** A stored record: JSON of the form {@code {"format":6,"crc32c":"...","content":...}}. */
 public final class Sealed {
   /** The version of everything in a store. */
-  public static final int FORMAT = 5;
+  public static final int FORMAT = 6;
 
   private static final int FIRST_WITH_CHECKSUM = 2;
   private static final String START = "{\"format\":";

@@ -177,9 +177,9 @@ class ControlPlaneTest {
 
   @Test
   void aLedgerOfANewerFormatIsRefused() {
-    store.put("keeper/00000000000000000001.json", Json.write(Map.of("format", 6)));
+    store.put("keeper/00000000000000000001.json", Json.write(Map.of("format", 7)));
     assertThatThrownBy(start("coordinator", Role.COORDINATOR, "secret").cluster.joined()::join)
-        .hasMessageContaining("format 6");
+        .hasMessageContaining("format 7");
   }
 
   @Test

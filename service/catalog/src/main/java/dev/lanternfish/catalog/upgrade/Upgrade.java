@@ -44,13 +44,16 @@ public final class Upgrade {
           RandomAnswersUpgrade::changeOf,
           _ -> Change.NONE.put(UNNAMED_ANSWERS, true));
 
+  private static final List<Migration> TO_FORMAT_6 = List.of();
+
   public static final Migration STEPS =
       Migration.of(
           List.of(
               Migration.toFormat(2, TO_FORMAT_2),
               Migration.toFormat(3, TO_FORMAT_3),
               Migration.toFormat(4, TO_FORMAT_4),
-              Migration.toFormat(5, TO_FORMAT_5)));
+              Migration.toFormat(5, TO_FORMAT_5),
+              Migration.toFormat(6, TO_FORMAT_6)));
 
   private Upgrade() {}
 

@@ -234,7 +234,7 @@ class CatalogTest {
 
   @Test
   void aNewerFormatIsRefused() {
-    store.put("catalog/log/00000000000000000001.json", "{\"format\": 6}".getBytes(UTF_8));
+    store.put("catalog/log/00000000000000000001.json", "{\"format\": 7}".getBytes(UTF_8));
     assertCommitFails(SqlState.FEATURE_NOT_SUPPORTED);
   }
 

@@ -200,6 +200,6 @@ class CatalogsTest {
 
     assertThat(at("store").get(CatalogLog.checkpointKey(2)))
         .hasValueSatisfying(
-            file -> assertThat(new String(file, UTF_8)).startsWith("{\"format\":5"));
+            file -> assertThat(new String(file, UTF_8)).startsWith("{\"format\":6"));
   }
 }

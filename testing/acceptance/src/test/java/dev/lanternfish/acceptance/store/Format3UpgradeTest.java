@@ -97,7 +97,7 @@ class Format3UpgradeTest extends LateFormat2UpgradeTest {
             "SELECT id FROM points ORDER BY v <-> (SELECT v FROM points WHERE id = 77) LIMIT 1";
         sql.run("SET vector_recall = 0.95");
 
-        assertThat(sql.rows("SELECT name, indexed_rows FROM system.indexes"))
+        assertThat(sql.rows("SELECT name, indexed_rows FROM system.indexes WHERE name <> 'words'"))
             .containsExactly(List.of("near", "2000"));
         assertThat(sql.rows("EXPLAIN " + search).toString()).contains("approximate");
         assertThat(sql.number(search)).isEqualTo(77);

@@ -58,7 +58,7 @@ class Format4UpgradeTest extends Format3UpgradeTest {
   }
 
   /** With no note of its earlier keys, a view can find its answers only under today's. */
-  private void assertAnswersWereCopied(String view) throws Exception {
+  void assertAnswersWereCopied(String view) throws Exception {
     String key = "relation/public/" + view;
     try (ObjectStore store = ObjectStores.open(OldStore.LOCATION, minio.settings());
         Sql sql = connect("admin")) {
@@ -154,11 +154,15 @@ class Format4UpgradeTest extends Format3UpgradeTest {
       assertThatThrownBy(() -> sql.run("INSERT INTO events SELECT id, kind FROM " + call))
           .hasMessageContaining("optional_columns => 'kind'");
       assertThatThrownBy(() -> sql.run("INSERT INTO events (kind, id) SELECT * FROM " + call))
-          .hasMessageContaining("before the upgrade");
+          .hasMessageContaining(refusalOfTheStar());
     }
   }
 
-  private FakeModelClient gatewayOf(TestCluster each) {
+  String refusalOfTheStar() {
+    return "before the upgrade";
+  }
+
+  FakeModelClient gatewayOf(TestCluster each) {
     return each == cluster ? gateway.client() : each.gateway();
   }
 }
