@@ -18,6 +18,8 @@ public final class ScratchCluster implements AutoCloseable {
   public static final Map<String, String> NO_RESULT_CACHE =
       Map.of("LANTERNFISH_RESULT_CACHE", "0m");
 
+  public static final Map<String, String> RESULT_CACHE = Map.of("LANTERNFISH_RESULT_CACHE", "32m");
+
   private final Path dir;
   private final LocalCluster cluster;
 

@@ -53,13 +53,7 @@ class JobAlarmsTest {
   }
 
   private void awaitEnd() {
-    await()
-        .atMost(Duration.ofMinutes(1))
-        .until(
-            () -> {
-              node.reconcile();
-              return !node.job("j").isRunning();
-            });
+    await().atMost(Duration.ofMinutes(1)).until(() -> !node.job("j").isRunning());
   }
 
   @Test
@@ -125,7 +119,10 @@ class JobAlarmsTest {
           catalog.add(Change.NONE.put(JobDefinition.KEYSPACE.key("j"), job));
         };
     node.catalog.commit(limit::changeOf);
+    // A new run cannot start while the cancelled one lives, and no periodic task tries again here.
+    await().atMost(Duration.ofMinutes(1)).until(() -> node.runsOf(node).isEmpty());
     node.takeOver("j");
+    node.reconcile();
     awaitEnd();
     assertThat(savedAt(0)).containsExactly(Event.FAILED);
   }

@@ -125,9 +125,7 @@ class JobEndingsTest {
   @Test
   void aCommittedJobPinsNothingAndCannotRunAgain() {
     plan.end.complete(null);
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .until(() -> node.job("nightly").state() == JobEntry.State.COMMITTED);
+    await().until(() -> node.job("nightly").state() == JobEntry.State.COMMITTED);
 
     assertThat(Retention.pins(node.catalog.snapshot())).isEmpty();
     assertThatThrownBy(() -> node.run("RESUME JOB nightly"))
@@ -227,9 +225,7 @@ class JobEndingsTest {
     }
     node.coordinator.start("password");
     node.nextPlan().end.complete(null);
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .until(() -> node.job("nightly").state() == JobEntry.State.COMMITTED);
+    await().until(() -> node.job("nightly").state() == JobEntry.State.COMMITTED);
 
     assertThat(node.job("nightly").progress().timeSpent().getOrDefault("coordinator", 0.0))
         .isBetween(seconds, seconds + 60);
@@ -250,9 +246,7 @@ class JobEndingsTest {
               error -> assertThat(error.state()).isEqualTo(SqlState.INSUFFICIENT_PRIVILEGE));
     }
     plan.end.complete(null);
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .until(() -> node.job("nightly").state() == JobEntry.State.COMMITTED);
+    await().until(() -> node.job("nightly").state() == JobEntry.State.COMMITTED);
   }
 
   @ParameterizedTest
@@ -310,12 +304,10 @@ class JobEndingsTest {
           name ->
               Retention.wasLast(
                   node.catalog.snapshot(), job.table(new TableName("public", name)).orElseThrow());
-      await().atMost(Duration.ofMinutes(2)).until(() -> wasLast.test("unchanged"));
+      await().until(() -> wasLast.test("unchanged"));
       assertThat(wasLast).rejects("changed");
     }
-    await()
-        .atMost(Duration.ofMinutes(2))
-        .until(() -> node.catalog.snapshot().get(Upgrade.UNFINISHED, Boolean.class).isEmpty());
+    await().until(() -> node.catalog.snapshot().get(Upgrade.UNFINISHED, Boolean.class).isEmpty());
   }
 
   private void storeAsTheEarlierReleaseDid() {

@@ -9,6 +9,7 @@ import static org.awaitility.Awaitility.await;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cluster.Member;
+import dev.lanternfish.fakemodel.Answers;
 import dev.lanternfish.fakemodel.BatchStats;
 import dev.lanternfish.fakemodel.FakeModel;
 import dev.lanternfish.fakemodel.Stats;
@@ -23,12 +24,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.function.Executable;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,7 +39,10 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Jobs with a deadline, judged at the provider and against the same statements run live. */
 class DeadlinesTest {
   private static final String SUMMARIES = "SELECT id, ai_summarize(body) AS answer FROM tickets";
+  private static final String LABELS =
+      "SELECT id, ai_classify(body, ARRAY['a', 'b', 'c']) AS answer FROM tickets";
   private static final String USAGE = "SELECT coalesce(sum(cost), 0) FROM system.usage";
+  private static final String SHORT_OF_TIME = "The rows are right, but time was short";
   private static final int DISTINCT_TEXTS = 400;
   private static final AtomicInteger JOBS = new AtomicInteger();
 
@@ -162,9 +168,9 @@ class DeadlinesTest {
   }
 
   @Test
-  @KnownBug(value = "Z2021", failure = "Assertion", intermittent = true)
-  void badLinesAndStalledBatchesAreBoughtLiveInTimeForAShortDeadline() throws SQLException {
-    assertBoughtLiveWithin("6 seconds");
+  @KnownBug(value = "Z2021", failure = SHORT_OF_TIME, intermittent = true)
+  void badLinesAndStalledBatchesAreBoughtLiveInTimeForAShortDeadline() throws Throwable {
+    excuseLateness(() -> assertBoughtLiveWithin("6 seconds"), this::assertSummaries);
   }
 
   private void assertBoughtLiveWithin(String deadline) throws SQLException {
@@ -210,9 +216,9 @@ class DeadlinesTest {
   }
 
   @Test
-  @KnownBug(value = "Z2021", failure = "Assertion", intermittent = true)
-  void aSlowCancelLosesToAShortDeadline() throws SQLException {
-    assertPaidTwice("3 seconds", "2s");
+  @KnownBug(value = "Z2021", failure = SHORT_OF_TIME, intermittent = true)
+  void aSlowCancelLosesToAShortDeadline() throws Throwable {
+    excuseLateness(() -> assertPaidTwice("3 seconds", "2s"), this::assertStoredLabels);
   }
 
   private void assertPaidTwice(String deadline, String cancelDelay) throws SQLException {
@@ -226,16 +232,19 @@ class DeadlinesTest {
             cancelDelay,
             "share_noise",
             1));
-    String labels = "SELECT id, ai_classify(body, ARRAY['a', 'b', 'c']) AS answer FROM tickets";
-    assertThat(run(deadline, labels))
+    assertThat(run(deadline, LABELS))
         .anyMatch(notice -> notice.contains("paid twice for 400 inputs"));
     await().until(() -> stats().batches.filesLeft == 0);
     assertThat(sql.number("SELECT sum(paid_twice) FROM system.batches WHERE job = '" + job + "'"))
         .isEqualTo(DISTINCT_TEXTS);
     assertBooksAgree();
-    assertThat(sql.rows(labels + " EXCEPT SELECT * FROM " + job))
+    assertStoredLabels();
+  }
+
+  private void assertStoredLabels() throws SQLException {
+    assertThat(sql.rows("TABLE " + job + " ORDER BY id"))
         .as("the late answers replace none")
-        .isEmpty();
+        .isEqualTo(sql.rows(LABELS + " ORDER BY id"));
   }
 
   @Test
@@ -421,9 +430,10 @@ class DeadlinesTest {
 
   @ParameterizedTest
   @ValueSource(strings = {"down", "full"})
-  @KnownBug(value = "Z2021", failure = "Assertion", intermittent = true)
-  void batchesGoToADearerGatewayUnderAShortDeadline(String fault) throws SQLException {
-    assertBatchedAtTheDearerGateway(fault, "15 seconds");
+  @KnownBug(value = "Z2021", failure = SHORT_OF_TIME, intermittent = true)
+  void batchesGoToADearerGatewayUnderAShortDeadline(String fault) throws Throwable {
+    excuseLateness(
+        () -> assertBatchedAtTheDearerGateway(fault, "15 seconds"), this::assertSummaries);
   }
 
   private void assertBatchedAtTheDearerGateway(String fault, String deadline) throws SQLException {
@@ -841,9 +851,9 @@ class DeadlinesTest {
   }
 
   @Test
-  @KnownBug(value = "Z2021", failure = "Assertion", intermittent = true)
-  void flexRequestsAreLeftBeforeAShortDeadline() throws SQLException {
-    assertFlexIsLeftBefore("3 seconds");
+  @KnownBug(value = "Z2021", failure = SHORT_OF_TIME, intermittent = true)
+  void flexRequestsAreLeftBeforeAShortDeadline() throws Throwable {
+    excuseLateness(() -> assertFlexIsLeftBefore("3 seconds"), this::assertSummaries);
   }
 
   private void assertFlexIsLeftBefore(String deadline) throws SQLException {
@@ -938,6 +948,26 @@ class DeadlinesTest {
         .isNotEmpty()
         .isEqualTo(sql.rows(query + " ORDER BY 1"));
     return stats();
+  }
+
+  /** A busy machine can spoil what a job buys, and when. Nothing excuses its rows. */
+  private static void excuseLateness(Executable purchases, Executable rows) throws Throwable {
+    try {
+      purchases.execute();
+    } catch (AssertionError e) {
+      throw new AssertionError(SHORT_OF_TIME + ": " + e.getMessage(), e);
+    } finally {
+      rows.execute();
+    }
+  }
+
+  private void assertSummaries() throws SQLException {
+    assertThat(sql.rows("TABLE " + job + " ORDER BY id"))
+        .isEqualTo(
+            IntStream.rangeClosed(1, 600)
+                .mapToObj(
+                    id -> List.of("" + id, Answers.to("ticket " + id % DISTINCT_TEXTS).text()))
+                .toList());
   }
 
   private void assertBooksAgree() throws SQLException {

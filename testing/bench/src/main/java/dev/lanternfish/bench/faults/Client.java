@@ -32,10 +32,12 @@ final class Client implements AutoCloseable {
   final Random random;
 
   private final Logins logins;
+  private final boolean cached;
   private final Map<Integer, Sql> sessions = new ConcurrentHashMap<>();
 
-  Client(Logins logins, Recorder recorder, long seed) {
+  Client(Logins logins, boolean cached, Recorder recorder, long seed) {
     this.logins = logins;
+    this.cached = cached;
     this.recorder = recorder;
     this.random = new Random(seed);
   }
@@ -46,7 +48,7 @@ final class Client implements AutoCloseable {
   }
 
   Client fork(UnaryOperator<Logins> change) {
-    return new Client(change.apply(logins), recorder, random.nextLong());
+    return new Client(change.apply(logins), cached, recorder, random.nextLong());
   }
 
   <T> T oneOf(T[] choices) {
@@ -116,6 +118,9 @@ final class Client implements AutoCloseable {
     Sql session = sessions.get(coordinator);
     if (session == null || session.connection().isClosed()) {
       Properties properties = Uncached.login(logins.user(), logins.password());
+      if (cached) {
+        properties.remove("options");
+      }
       properties.setProperty("loginTimeout", "10");
       properties.setProperty("socketTimeout", Long.toString(PATIENCE.toSeconds()));
       session = new Sql(DriverManager.getConnection(logins.urls().get(coordinator), properties));

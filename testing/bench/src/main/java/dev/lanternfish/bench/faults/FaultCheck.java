@@ -41,7 +41,7 @@ public final class FaultCheck {
     this.gateway = gateway;
     this.limits = limits;
     this.recorder = new Recorder(gateway);
-    this.client = new Client(logins, recorder, seed);
+    this.client = new Client(logins, limits.defaults(), recorder, seed);
   }
 
   /** The short run. The cluster must be empty, and nothing else may use the gateway. */

@@ -17,7 +17,9 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
@@ -52,6 +54,11 @@ public final class FaultsBench implements Callable<Integer> {
       description =
           "Each is inflicted once, in random order. By default all that are possible: ${COMPLETION-CANDIDATES}.")
   List<Fault> faults = new ArrayList<>();
+
+  @Option(
+      names = "--defaults",
+      description = "Cache results and keep users' answers apart, as the product does by default.")
+  boolean defaults;
 
   @Option(names = "--round-trip", description = "How far away the gateway is. Use with --http 2.")
   String roundTrip = "0ms";
@@ -121,7 +128,7 @@ public final class FaultsBench implements Callable<Integer> {
     return FaultCheck.run(
         new Logins(connect, Logins.ADMINISTRATOR, password),
         new FakeModelClient(gateway),
-        new Limits(workers, quota, http),
+        new Limits(workers, quota, http, defaults),
         seed,
         new RemoteFaults(Duration.ofSeconds(seconds), faultTimes),
         Extras.full(quota));
@@ -142,8 +149,12 @@ public final class FaultsBench implements Callable<Integer> {
 
   private Report checkLocal(FakeModelClient model, @Nullable Network lan)
       throws IOException, InterruptedException {
+    Map<String, String> environment = new HashMap<>(StoreNodes.ENVIRONMENT);
+    if (defaults) {
+      environment.putAll(ScratchCluster.RESULT_CACHE);
+    }
     try (ScratchCluster scratch =
-            new ScratchCluster(StoreNodes.ENVIRONMENT, lan == null ? Hosts.LOOPBACK : lan);
+            new ScratchCluster(environment, lan == null ? Hosts.LOOPBACK : lan);
         StoreNodes store =
             minio == null
                 ? null
@@ -159,7 +170,7 @@ public final class FaultsBench implements Callable<Integer> {
         return FaultCheck.run(
             Logins.of(cluster),
             model,
-            new Limits(workers, quota, http),
+            new Limits(workers, quota, http, defaults),
             seed,
             new LocalFaults(new Testbed(cluster, model, lan, store), chosenFaults(), seed),
             lan == null

@@ -23,10 +23,10 @@ final class Schema {
     sql.run(
         """
         CREATE GATEWAY main WITH (url = %s, requests_per_second = %d, http = %s);
-        CREATE MODEL small WITH (gateway = 'main', kind = 'chat', name = 'quill-small', share_answers = 'all');
-        CREATE MODEL packed WITH (gateway = 'main', kind = 'chat', name = 'quill-small', pack_rows = 8, share_answers = 'all');
-        CREATE MODEL forgetful WITH (gateway = 'main', kind = 'chat', name = 'quill-small', share_answers = 'all');
-        CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'quill-embed', share_answers = 'all');
+        CREATE MODEL small WITH (gateway = 'main', kind = 'chat', name = 'quill-small'%4$s);
+        CREATE MODEL packed WITH (gateway = 'main', kind = 'chat', name = 'quill-small', pack_rows = 8%4$s);
+        CREATE MODEL forgetful WITH (gateway = 'main', kind = 'chat', name = 'quill-small'%4$s);
+        CREATE MODEL vectors WITH (gateway = 'main', kind = 'embedding', name = 'quill-embed'%4$s);
         CREATE TABLE source (id bigint);
         CREATE TABLE ledger_a (tag text, id bigint, answer text);
         CREATE TABLE ledger_b (tag text, id bigint, answer text);
@@ -39,7 +39,11 @@ final class Schema {
         GRANT SELECT ON source TO analysts;
         GRANT INSERT ON ledger_a TO analysts
         """
-            .formatted(Sql.literal(gateway), limits.quota(), Sql.literal(limits.http())));
+            .formatted(
+                Sql.literal(gateway),
+                limits.quota(),
+                Sql.literal(limits.http()),
+                limits.defaults() ? "" : ", share_answers = 'all'"));
     // Every range of ids is spread over all files, so every write is the work of several nodes.
     for (int file = 1; file <= FILES; file++) {
       sql.run(
