@@ -40,6 +40,11 @@ final class PipelineModel {
     return step(name).state == JobEntry.State.RUNNING;
   }
 
+  private boolean hasStopped(String name) {
+    return step(name).state == JobEntry.State.FAILED
+        || step(name).state == JobEntry.State.CANCELLED;
+  }
+
   private boolean follows(String lower, String upper) {
     return step(lower).after.stream().anyMatch(job -> job.equals(upper) || follows(job, upper));
   }
@@ -106,14 +111,12 @@ final class PipelineModel {
   }
 
   String run(String name) {
-    if (step(name).paused) {
-      return "55000";
-    }
     if (steps.keySet().stream()
         .filter(job -> job.equals(name) || follows(job, name))
         .anyMatch(job -> isRunning(job) || isReady(job))) {
       return "55006";
     }
+    step(name).paused = false;
     start(name);
     return OK;
   }
@@ -128,7 +131,7 @@ final class PipelineModel {
 
   String resume(String name) {
     Step step = step(name);
-    if (step.state == JobEntry.State.FAILED || step.state == JobEntry.State.CANCELLED) {
+    if (hasStopped(name) && step.runsStatement == step.statement) {
       step.state = JobEntry.State.RUNNING;
     } else if (!step.paused) {
       return step.state == null ? "42704" : "55000";

@@ -282,6 +282,59 @@ class SchedulesTest {
     assertFails(first, "WAIT FOR JOB nightly", "42704");
   }
 
+  private String latestStatement() {
+    return new CatalogView(first.catalog.snapshot())
+        .require(JobDefinition.KEYSPACE, "nightly")
+        .sql();
+  }
+
+  @Test
+  void aStatementThatWasReplacedIsNotResumed() throws Exception {
+    first.tick(night(0));
+    first.nextPlan();
+    first.run("CANCEL JOB nightly");
+    first.run("ALTER JOB nightly AS INSERT INTO digest SELECT generate_series(1, 2)");
+
+    second.run("RESUME JOB nightly");
+    assertThat(schedule().isPaused()).isFalse();
+    assertFails(second, "RESUME JOB nightly", "55000");
+    assertThat(runs()).containsExactly(JobEntry.State.CANCELLED);
+
+    first.run("ALTER JOB nightly AS INSERT INTO digest SELECT generate_series(1, 9)");
+    second.run("RESUME JOB nightly");
+    assertThat(runs()).containsExactly(JobEntry.State.RUNNING);
+  }
+
+  @Test
+  void theSameTextForAnotherTableIsAnotherStatement() throws Exception {
+    first.run("DROP JOB nightly");
+    first.run("CREATE SCHEMA admin");
+    first.run(SUBMIT);
+    first.run("RUN JOB nightly");
+    first.nextPlan();
+    first.run("CANCEL JOB nightly");
+    first.run("CREATE TABLE admin.digest (id int)");
+    first.run("ALTER JOB nightly AS INSERT INTO digest SELECT generate_series(1, 9)");
+
+    second.run("RESUME JOB nightly");
+    assertThat(runs()).containsExactly(JobEntry.State.CANCELLED);
+  }
+
+  @Test
+  void aRunByHandEndsAPauseAndGivesUpTheStoppedRun() throws Exception {
+    first.tick(night(0));
+    first.nextPlan();
+    first.run("CANCEL JOB nightly");
+    first.run("ALTER JOB nightly AS INSERT INTO digest SELECT generate_series(1, 2)");
+
+    second.run("RUN JOB nightly");
+    finish(second.nextPlan());
+
+    assertThat(runs()).containsExactly(JobEntry.State.CANCELLED, JobEntry.State.COMMITTED);
+    assertThat(latestStatement()).endsWith("(1, 2)");
+    assertThat(schedule().isPaused()).isFalse();
+  }
+
   @Test
   void aResumeThatIsRefusedLeavesItPaused() throws Exception {
     first.run("CREATE USER ana PASSWORD 'a long password'");

@@ -122,8 +122,6 @@ class PipelinesTest {
     assertFails(sql, "DROP JOB b1", "2BP01");
     assertFails(sql, "DROP NOTIFIER oncall", "2BP01");
     assertFails(sql, "CREATE NOTIFIER open WITH (url_env = '" + receiver.url() + "')", "22023");
-    sql.run("CANCEL JOB b1");
-    assertFails(sql, "RUN JOB b1", "55000");
     assertFails(sql, "CREATE TABLE b (id int); RUN JOB b2", "25001");
   }
 

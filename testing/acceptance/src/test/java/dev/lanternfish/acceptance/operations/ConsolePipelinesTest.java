@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.operations;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cli.demo.Sql;
@@ -87,6 +88,36 @@ class ConsolePipelinesTest extends InBrowser {
         () ->
             assertThat(sql.number("SELECT count(*) FROM answers WHERE answer = 'last'"))
                 .isEqualTo(2));
+  }
+
+  @Test
+  void aDialogShowsAllOfTheStatementThatItsButtonRuns() throws Exception {
+    String purge = "DELETE FROM notes /* " + "long ".repeat(80) + "*/ WHERE ";
+    sql.run("CREATE TABLE notes AS SELECT id FROM generate_series(1, 50) id");
+    sql.run("SET max_model_calls = 5");
+    sql.run(
+        "SUBMIT JOB purge SCHEDULE '0 0 1 %d *' AS %s ai_summarize('n' || id) <> ''"
+            .formatted(YearMonth.now(ZoneOffset.UTC).plusMonths(6).getMonthValue(), purge));
+    sql.run("RUN JOB purge");
+    eventually(
+        () ->
+            assertThat(sql.rows("SELECT state FROM system.jobs WHERE name = 'purge'"))
+                .containsExactly(List.of("failed")));
+    sql.run("CANCEL JOB purge");
+    sql.run("ALTER JOB purge AS " + purge + "id <= 10");
+    sql.run("SUBMIT JOB purged AFTER purge AS INSERT INTO notes VALUES (0)");
+
+    click(step("purge"), "Resume");
+    eventually(() -> assertThat(text("#confirm")).contains("without its last run", "id <= 10"));
+    click("#confirm", "Leave it");
+    click(step("purge"), "Run");
+    eventually(() -> assertThat(text("#confirm")).contains("end its pause", "id <= 10"));
+    click("#confirm", "Run it");
+    eventually(() -> assertThat(sql.number("SELECT count(*) FROM notes")).isEqualTo(41));
+
+    // Another test counts the arrows.
+    sql.run("DROP JOB purged");
+    sql.run("DROP JOB purge");
   }
 
   @Test

@@ -1,7 +1,6 @@
 package dev.lanternfish.acceptance.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import dev.lanternfish.acceptance.TestCluster;
@@ -47,8 +46,6 @@ class PipelineRestoreTest {
             .containsOnly(List.of("paused"));
         assertThat(boss.rows("SELECT name, state FROM system.jobs ORDER BY name"))
             .containsExactly(List.of("enrich", "cancelled"), List.of("load", "committed"));
-        assertThatThrownBy(() -> boss.run("RUN JOB load"))
-            .hasFieldOrPropertyWithValue("SQLState", "55000");
 
         boss.run("ALTER GATEWAY main SET (requests_per_second = 2000)");
         boss.run("RESUME JOB enrich; WAIT FOR JOB enrich");
