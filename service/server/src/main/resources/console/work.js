@@ -74,23 +74,30 @@ async function showDetails(id, ended) {
 const details = (row, place, act, ended = "") =>
   row.query_id ? button("Details", `${place} ${row.query_id} ${ended}`, () => act(() => showDetails(row.query_id, ended))) : "";
 
+const hasStopped = (step) => ["failed", "cancelled"].includes(step.last_state);
+
+const RESTS = {
+  Resume: (step) => (!hasStopped(step) ? "" : step.replaced === "t" ? " without its last run, whose statement has been replaced" : " where its last run stopped"),
+  Run: (step) => ` now, with all that follows it${step.state === "paused" ? ", and end its pause" : ""}`,
+};
+
+/** The list has only the start of each statement, and may be out of date. */
+async function start(verb, row) {
+  const [step] = records(await call("step", { id: row.name }));
+  if (!step) throw new Error("That job has been dropped.");
+  const question = `${verb} ${row.user_name}'s job ${row.name}${RESTS[verb](step)}?`;
+  if (await confirmed(question, step.sql, "Leave it", `${verb} it`)) await call(`${verb.toLowerCase()}-job`, { id: row.name });
+}
+
 /** The buttons of a schedule, as its state allows. */
 export function stepButtons(row, place, act) {
-  const starter = (verb, rest) =>
-    button(verb, `${place} ${row.name}`, () =>
-      act(async () => {
-        const question = `${verb} ${row.user_name}'s job ${row.name}${rest}?`;
-        if (await confirmed(question, row.sql, "Leave it", `${verb} it`)) await call(`${verb.toLowerCase()}-job`, { id: row.name });
-      }),
-    );
-  const stopped = ["failed", "cancelled"].includes(row.last_state);
-  const idle = !["running", "queued"].includes(row.last_state);
+  const starter = (verb) => button(verb, `${place} ${row.name}`, () => act(() => start(verb, row)));
   return element(
     "span",
     {},
     details(row, place, act),
-    row.state === "paused" || stopped ? starter("Resume", stopped ? " where its last run stopped" : "") : "",
-    row.state === "active" && idle ? starter("Run", " now, with all that follows it") : "",
+    row.state === "paused" || hasStopped(row) ? starter("Resume") : "",
+    ["running", "queued"].includes(row.last_state) ? "" : starter("Run"),
   );
 }
 

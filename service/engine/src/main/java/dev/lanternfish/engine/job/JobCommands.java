@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.CatalogView;
@@ -47,6 +48,10 @@ public final class JobCommands {
 
   /** Until then, the same SUBMIT is taken for a retry. Later it is someone's next night. */
   static final Duration RECEIPT_LIFE = Duration.ofHours(1);
+
+  private static final String OUTDATED =
+      "cannot finish its stopped run, since ALTER JOB has replaced that statement: RUN JOB starts"
+          + " the new one, and RESUME JOB finishes the old one if you alter the job back";
 
   private final StatementScope scope;
   private final Jobs jobs;
@@ -270,20 +275,31 @@ public final class JobCommands {
     return new Result.Command("CANCEL JOB");
   }
 
-  /** Returns whether it was a paused schedule with no run to finish. */
+  /** Returns whether it was a paused schedule with no run that may be finished. */
   private boolean resumeScheduleAlone(String name) {
     Principal principal = scope.sessionUser();
-    return commitAndGet(
-        name,
-        catalog ->
-            catalog.get(JobEntry.KEYSPACE, name).map(JobEntry::failure).isEmpty()
-                && ScheduleCommands.resume(catalog, name, principal));
+    var leavesRun = new AtomicBoolean();
+    boolean resumed =
+        commitAndGet(
+            name,
+            catalog -> {
+              leavesRun.set(catalog.get(JobEntry.KEYSPACE, name).map(JobEntry::failure).isPresent());
+              return (!leavesRun.get() || ScheduleCommands.isRunOutdated(catalog, name))
+                  && ScheduleCommands.resume(catalog, name, principal);
+            });
+    if (resumed && leavesRun.get()) {
+      scope
+          .caller()
+          .notice(
+              Notice.warning(
+                  SqlState.WARNING, "job \"" + name + "\" is no longer paused, but " + OUTDATED));
+    }
+    return resumed;
   }
 
   private Result resume(String name) {
     Principal principal = scope.sessionUser();
-    JobEntry job = owned(withJob(store.snapshot(), name), name, principal);
-    refuseUnlessStopped(job);
+    JobEntry job = resumable(withJob(store.snapshot(), name), name, principal);
     // Its last run may still be ending, and the budget must count all that it has spent.
     jobs.announce(job);
     JobDefinition stored = new CatalogView(store.cached()).require(JobDefinition.KEYSPACE, name);
@@ -305,8 +321,7 @@ public final class JobCommands {
       commit(
           name,
           catalog -> {
-            JobEntry now = owned(catalog, name, principal);
-            refuseUnlessStopped(now);
+            JobEntry now = resumable(catalog, name, principal);
             refuseIf(
                 !now.queryId().equals(job.queryId()) || now.epoch() != job.epoch(),
                 name,
@@ -329,9 +344,12 @@ public final class JobCommands {
     return new Result.Command("RESUME JOB");
   }
 
-  private static void refuseUnlessStopped(JobEntry job) {
-    refuseIf(job.state() == JobEntry.State.COMMITTED, job.name(), "has already committed");
-    refuseIf(job.isRunning(), job.name(), "is already running");
+  private static JobEntry resumable(CatalogView catalog, String name, Principal principal) {
+    JobEntry job = owned(catalog, name, principal);
+    refuseIf(job.state() == JobEntry.State.COMMITTED, name, "has already committed");
+    refuseIf(job.isRunning(), name, "is already running");
+    refuseIf(ScheduleCommands.isRunOutdated(catalog, name), name, OUTDATED);
+    return job;
   }
 
   private Result drop(String name, boolean ifExists) {

@@ -245,6 +245,13 @@ public record JobDefinition(
                 catalog));
   }
 
+  /** Whether a run has the statement that its schedule's template has now. */
+  boolean hasStatementOf(JobDefinition template) {
+    return sql.equals(template.sql)
+        && parameters.equals(template.parameters)
+        && (meanings == null || template.meanings == null || meanings.agreeWith(template.meanings));
+  }
+
   /** Its own, or if it has none, the search path that its user has in this catalog. */
   ResolvedNames meaningsIn(CatalogView catalog, String user) {
     return meanings == null

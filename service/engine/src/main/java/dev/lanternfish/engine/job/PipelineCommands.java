@@ -22,7 +22,10 @@ import java.util.function.Consumer;
 
 /** RUN JOB and ALTER JOB. */
 record PipelineCommands(StatementScope scope, Jobs jobs, Consumer<Edit> commit) {
-  /** A run whose statement no longer binds is recorded as failed, as it would be at a tick. */
+  /**
+   * Ends a pause, and gives up a stopped run. A run whose statement no longer binds is recorded as
+   * failed, as it would be at a tick.
+   */
   void run(String name) {
     scope.caller().requireCommitted("running a job");
     Principal principal = scope.sessionUser();
@@ -46,10 +49,14 @@ record PipelineCommands(StatementScope scope, Jobs jobs, Consumer<Edit> commit) 
               throw new SqlException(
                   SqlState.OBJECT_IN_USE, "job \"" + name + "\" was run or altered meanwhile");
             }
+            ScheduleCommands.resume(catalog, name, principal);
             next.start(catalog);
           });
       next.deleteFilesOfLastRun();
       jobs.announce(next.entry());
+      if (schedule.isPaused()) {
+        scope.caller().notice(Notice.of("job \"" + name + "\" is no longer paused"));
+      }
       if (next.entry().failure() instanceof Failure failure) {
         scope
             .caller()
@@ -68,11 +75,6 @@ record PipelineCommands(StatementScope scope, Jobs jobs, Consumer<Edit> commit) 
 
   private static Schedule runnable(CatalogView catalog, String name, Principal principal) {
     Schedule schedule = require(catalog, name, principal);
-    if (schedule.isPaused()) {
-      throw new SqlException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "job \"" + name + "\" is paused: resume it first");
-    }
     if (new Pipeline(catalog).busyFrom(name).orElse(null) instanceof String busy) {
       throw new SqlException(
           SqlState.OBJECT_IN_USE,

@@ -177,12 +177,21 @@ final class ScheduleCommands {
     return schedule.isPresent();
   }
 
-  /** A part of RESUME JOB. Returns whether the name is that of a schedule that was paused. */
+  /** A part of RESUME JOB and RUN JOB. Returns whether the name is that of a schedule that was paused. */
   @CanIgnoreReturnValue
   static boolean resume(CatalogView catalog, String name, Principal principal) {
     Optional<Schedule> paused = owned(catalog, name, principal).filter(Schedule::isPaused);
     paused.ifPresent(found -> found.resumedAt(Instant.now()).put(catalog));
     return paused.isPresent();
+  }
+
+  /** Whether ALTER JOB has replaced the statement of a schedule's latest run. */
+  static boolean isRunOutdated(CatalogView catalog, String name) {
+    return catalog.get(Schedule.KEYSPACE, name).orElse(null) instanceof Schedule schedule
+        && catalog
+            .get(JobDefinition.KEYSPACE, name)
+            .filter(run -> !run.hasStatementOf(schedule.template()))
+            .isPresent();
   }
 
   /** A part of DROP JOB. Returns whether the name was a schedule's. */

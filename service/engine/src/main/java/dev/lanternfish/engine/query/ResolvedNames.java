@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.query;
 
+import java.util.Objects;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
@@ -48,6 +49,19 @@ public record ResolvedNames(
 
   public ResolvedNames handedOnBy(String user) {
     return new ResolvedNames(searchPath, names, author == null ? user : author);
+  }
+
+  /** Whether the author is the same, and no name that both have stands for other things. */
+  public boolean agreeWith(ResolvedNames other) {
+    return Objects.equals(author, other.author)
+        && names.stream().allMatch(other::allows)
+        && other.names.stream().allMatch(this::allows);
+  }
+
+  private boolean allows(Meaning name) {
+    return names.contains(name)
+        || names.stream()
+            .noneMatch(own -> own.use() == name.use() && own.written().equals(name.written()));
   }
 
   public boolean includeTemporary() {

@@ -210,6 +210,7 @@ final class ConsoleApi {
               overview.history(
                   signIn.user(), body.path("days").asInt(), body.path("text").asText()));
       case "details" -> Reply.ok(overview.details(signIn.user(), id, body.path("ended").asText()));
+      case "step" -> Reply.ok(overview.step(signIn.user(), id));
       case "query" ->
           Reply.ok(
               box.run(id.isEmpty() ? UUID.randomUUID().toString() : id, body.path("sql").asText()));

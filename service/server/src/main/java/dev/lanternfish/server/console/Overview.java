@@ -40,6 +40,11 @@ SELECT s.name, s.user_name, s.state, s.schedule, s.time_zone, left(s.sql, 300) A
 FROM system.schedules s LEFT JOIN system.jobs j ON j.query_id = s.last_query_id
 ORDER BY s.name""";
 
+  private static final String STEP =
+"""
+SELECT s.sql, s.state, j.state AS last_state, s.sql <> j.sql AS replaced
+FROM system.schedules s LEFT JOIN system.jobs j ON j.query_id = s.last_query_id WHERE s.name = $1""";
+
   private static final String DEPENDENCIES = "SELECT * FROM system.job_dependencies ORDER BY 1, 2";
 
   /** The statements of the last $1 days whose user, tag, job or text has $2 in it. */
@@ -139,6 +144,13 @@ SELECT query_id, user_name, query_tag, job, left(sql, 300) AS sql, extract(epoch
           Rows.of(session.query(TIMES, queryId)),
           "sites",
           Rows.of(session.query(SITES, queryId)));
+    }
+  }
+
+  /** What a schedule would run if it were started now. */
+  Rows step(String user, String name) {
+    try (LocalSession session = coordinator.openUnlisted(user)) {
+      return Rows.of(session.query(STEP, name));
     }
   }
 
