@@ -328,7 +328,7 @@ class LoadRecordTest {
     "id old new, id new, old new",
     "id old, id, old"
   })
-  void aColumnThatNoFileHasHadSinceTheUpgradeIsNullOnlyIfItIsOptional(
+  void aColumnOfAnEarlierReleaseIsNullOnlyIfItIsOptional(
       String earlier, String header, String read) throws IOException {
     assertFails(
         () -> readAfterUpgrade(earlier, header, read, ""),
@@ -386,6 +386,66 @@ class LoadRecordTest {
         () -> choose(node, "json", "fail", record),
         SqlState.BAD_COPY_FILE_FORMAT,
         "option records");
+  }
+
+  /** A file with two arrays that 0.5.0 has loaded, and the feeds that it left. */
+  private LoadRecord recordWithoutParts(FormerFeed... feeds) throws IOException {
+    Files.writeString(drop.resolve("a"), "{\"eu\": [{\"id\": 1}], \"us\": [{\"id\": 2}]}");
+    byte[] files = Sealed.write(chooseArray(node, "eu", LoadRecord.EMPTY).source().files());
+    store.replace("segment", files);
+    return new LoadRecord(
+        List.of(new LoadRecord.Segment("segment", 1, files.length)), List.of(feeds));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "eu,    eu, fail,   ,",
+    "/eu,   eu, fail,   ,",
+    "eu,    us, fail,   , was loaded into this table with records => '/eu'",
+    "eu,    us, skip,   , was loaded into this table with records => '/eu'",
+    "eu us, us, fail,   , former_part",
+    "eu us, us, skip,   , former_part",
+    "eu -,  eu, fail,   , former_part",
+    "-,     eu, fail,   , former_part",
+    "eu us, eu, fail, eu,",
+    "eu us, us, skip, eu, was loaded into this table with records => '/eu'",
+    "-,     eu, skip, '',"
+  })
+  void aFileOfAnEarlierReleaseIsSkippedOnlyIfItsArrayIsKnown(
+      String arrays, String wanted, String onChange, String declared, String error)
+      throws IOException {
+    LoadRecord record =
+        recordWithoutParts(
+            Arrays.stream(arrays.split(" "))
+                .map(array -> feed("json " + array, array.equals("-") ? null : array, ID))
+                .toArray(FormerFeed[]::new));
+    Map<String, String> options =
+        new HashMap<>(Map.of("only_new", "true", "records", wanted, "on_change", onChange));
+    if (declared != null) {
+      options.put("former_part", declared);
+    }
+    var call = new Loads.Call("json", drop.toString(), new TextOptions(options, ZoneOffset.UTC));
+    if (error == null) {
+      assertThat(node.storage.loads().choose(call, record).recordsNothing()).isTrue();
+    } else {
+      assertFails(
+          () -> node.storage.loads().choose(call, record),
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          error);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"csv /a\0North", "csv /a\0North\0/a\0"})
+  void theNameOfAnEarlierReleasesFeedTellsItsSheet(String name) throws IOException {
+    LoadRecord record = recordWithoutParts(feed(name, null, ID));
+    Function<String, Load> choose =
+        sheet -> {
+          var options = new TextOptions(Map.of("only_new", "true", "sheet", sheet), ZoneOffset.UTC);
+          return node.storage.loads().choose(new Loads.Call("csv", drop.toString(), options), record);
+        };
+    assertThat(choose.apply("north").recordsNothing()).isTrue();
+    assertFails(() -> choose.apply("South"), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "north");
   }
 
   private static FormerFeed feed(String name, String records, Column... columns) {

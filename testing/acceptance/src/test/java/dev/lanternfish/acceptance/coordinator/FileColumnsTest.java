@@ -102,16 +102,11 @@ class FileColumnsTest {
                     Sql.literal(folder),
                     String.join(", ", optional));
 
-        Set<String> familiar = new HashSet<>(seen.isEmpty() ? shown : seen);
-        if (seen.isEmpty()) {
-          records.values().forEach(familiar::retainAll);
-        }
         List<String> required = read.stream().filter(key -> !optional.contains(key)).toList();
         if (star && (shown.contains("x") || shown.contains("y"))) {
           assertFails(sql, load, "42703");
           outcomes.add("no place");
-        } else if (records.values().stream()
-            .anyMatch(own -> !own.containsAll(required) && !familiar.containsAll(own))) {
+        } else if (records.values().stream().anyMatch(own -> !own.containsAll(required))) {
           assertFails(sql, load, "22P04").hasMessageContaining("optional_columns");
           outcomes.add("renamed");
         } else {
@@ -230,7 +225,8 @@ class FileColumnsTest {
 
   @Test
   void filesWithoutAHeaderFillColumnsByPosition() throws Exception {
-    String load = over("INSERT INTO t SELECT * FROM @", "csv", ONLY_NEW + ", header => false");
+    String options = ONLY_NEW + ", header => false, optional_columns => 'column3'";
+    String load = over("INSERT INTO t SELECT * FROM @", "csv", options);
     for (String content : List.of("1,a,b", "2,c")) {
       arrive(content, content);
       sql.run(load);
@@ -278,13 +274,12 @@ class FileColumnsTest {
   }
 
   @Test
-  void notNullStopsARenameToANameThatTheTableKnows() throws Exception {
+  void aRenameToANameThatTheTableKnowsFails() throws Exception {
     String load = over("INSERT INTO t (id, body) SELECT id, body FROM @", "json", ONLY_NEW);
-    sql.run("ALTER TABLE t ALTER body SET NOT NULL");
     arrive("1", "{'id': 1, 'body': 'a', 'text': 'a'}");
     sql.run(load);
     arrive("2", "{'id': 2, 'text': 'b'}");
-    assertFails(sql, load, "23502");
+    assertFails(sql, load, "22P04").hasMessageContaining("optional_columns => 'body'");
     sql.run(load.replace("SELECT id, body", "SELECT id, text"));
     assertThat(stored("body")).isEqualTo("a b");
   }
@@ -304,12 +299,13 @@ class FileColumnsTest {
   }
 
   @Test
-  void aRepeatedNameIsNotNewThoughANumberedOneCanBeRenamed() throws Exception {
+  void aNumberedNameMustBeThereUnlessItIsOptional() throws Exception {
     String load = over("INSERT INTO t SELECT id, line, line_2 FROM @", "csv", ONLY_NEW);
     arrive("1", "id,line,line_2,tag~1,a,b,x");
     sql.run(load);
     arrive("2", "id,line,tag,tag~2,c,x,y");
-    sql.run(load);
+    assertFails(sql, load, "22P04").hasMessageContaining("optional_columns => 'line_2'");
+    sql.run(load.replace("only_new", "optional_columns => 'line_2', only_new"));
     arrive("3", "id,line,line2~3,d,e");
     assertFails(sql, load, "22P04").hasMessageContaining("optional_columns => 'line_2'");
   }

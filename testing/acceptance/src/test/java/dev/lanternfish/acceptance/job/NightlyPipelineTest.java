@@ -1,5 +1,9 @@
 package dev.lanternfish.acceptance.job;
 
+import java.util.Collections;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.Random;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,7 +35,7 @@ class NightlyPipelineTest {
       Path.of(System.getProperty("lanternfish.home"), "docs/guide/nightly-job.md");
   private static final Pattern EXAMPLE = Pattern.compile("(?sm)^```sql\n(.*?)^```");
   private static final String TICKET =
-      "{\"id\": %d, \"created_at\": \"2027-01-05T09:00:00\", \"status\": \"open\", \"body\": \"%s\"}\n";
+      "{\"id\": %d, \"created_at\": \"2027-01-05T09:00:00\", \"updated_at\": \"2027-01-05T09:00:00\", \"status\": \"open\", \"body\": \"%s\"}\n";
 
   @AutoClose private final Receiver receiver = new Receiver();
 
@@ -83,7 +87,41 @@ class NightlyPipelineTest {
       sql.run("RESUME JOB enrich");
       sql.run("WAIT FOR JOB export");
       assertTotals(sql, data, 202);
+
+      sql.run("CANCEL JOB enrich");
+      deliverInAnyOrder(sql, data);
     }
+  }
+
+  /** Files come late, twice, or cut off and then mended. Each ticket keeps its latest change. */
+  private static void deliverInAnyOrder(Sql sql, Path data) throws Exception {
+    var random = new Random(1);
+    Map<Integer, Integer> latestDay = new TreeMap<>();
+    List<Integer> days = new ArrayList<>(List.of(10, 11, 11, 12, 13, 14, 14, 15));
+    Collections.shuffle(days, random);
+    Map<Path, String> cut = new TreeMap<>();
+    for (int night = 0; night < days.size(); night++) {
+      int day = days.get(night);
+      var rows = new StringBuilder();
+      for (int id : random.ints(3, 1000, 1005).toArray()) {
+        rows.append(TICKET.formatted(id, "day " + day).replace("01-05", "01-" + day));
+        latestDay.merge(id, day, Math::max);
+      }
+      Path file = data.resolve("helpdesk-night%d.jsonl".formatted(night));
+      if (night % 3 == 0) {
+        cut.put(file, rows.toString());
+      }
+      Files.writeString(file, cut.containsKey(file) ? rows.substring(0, 40) : rows);
+      sql.run("RUN JOB load");
+      sql.run("WAIT FOR JOB load");
+    }
+    for (Map.Entry<Path, String> mended : cut.entrySet()) {
+      Files.writeString(mended.getKey(), mended.getValue());
+    }
+    sql.run("RUN JOB load");
+    sql.run("WAIT FOR JOB load");
+    assertThat(sql.rows("SELECT body FROM helpdesk WHERE id >= 1000 ORDER BY id"))
+        .isEqualTo(latestDay.values().stream().map(day -> List.of("day " + day)).toList());
   }
 
   private void awaitNotice(String job, String notice) {

@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.job;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -176,6 +177,53 @@ class PipelineFilesTest {
     try (var ann =
         new Sql(DriverManager.getConnection(cluster.nodes().jdbcUrl(0), "ann", "long enough"))) {
       assertThat(ann.rows("SELECT * FROM system.loaded_files")).isEmpty();
+    }
+  }
+
+  /** Another session's load comes between the two statements, whichever is first. */
+  @ParameterizedTest
+  @CsvSource({"true, true", "true, false", "false, true", "false, false"})
+  void loadingFilesAfreshLosesAndDoublesNoRow(boolean deletesFirst, boolean anyIsLoaded)
+      throws Exception {
+    String insert = load("INSERT INTO t SELECT * FROM @");
+    List<String> steps = List.of("DELETE FROM t", "FORGET FILES '" + drop + "/*' FOR TABLE t");
+    arrive("a", "{\"id\": 1}");
+    if (anyIsLoaded) {
+      sql.run(insert);
+    }
+    try (Sql other = cluster.connect()) {
+      other.run("BEGIN; " + steps.get(deletesFirst ? 0 : 1));
+      arrive("b", "{\"id\": 2}");
+      sql.run(insert);
+      assertFails(other, steps.get(deletesFirst ? 1 : 0) + "; COMMIT", "40001");
+      other.run("ROLLBACK");
+
+      other.run("BEGIN; " + steps.get(deletesFirst ? 0 : 1));
+      sql.run("INSERT INTO t VALUES (0)");
+      other.run(steps.get(deletesFirst ? 1 : 0) + "; COMMIT");
+    }
+    sql.run("DELETE FROM t WHERE id = 0");
+    sql.run(insert);
+    assertThat(ids()).isEqualTo("1 2");
+  }
+
+  @Test
+  void theManualsLoadOfABacklogPassesADayThatGivesNoRow() throws Exception {
+    Path page = Path.of(System.getProperty("lanternfish.home"), "docs/guide/loading-files.md");
+    String where =
+        Files.readString(page)
+            .replaceFirst("(?s).*\\| a backlog[^`]*`(.*?)`.*", "$1")
+            .replace("/data/drop/orders", drop.toString())
+            .replace("target", "t");
+    for (int day = 1; day <= 3; day++) {
+      Files.createDirectory(drop.resolve("day=2027-01-0" + day));
+      arrive("day=2027-01-0" + day + "/a", "{\"id\": " + day + "}");
+    }
+    for (String loaded : List.of("1", "1", "1 3", "1 3")) {
+      sql.run(
+          "INSERT INTO t SELECT id FROM read_json('%s/**', only_new => true) %s AND id <> 2"
+              .formatted(drop, where));
+      assertThat(ids()).isEqualTo(loaded);
     }
   }
 
