@@ -129,9 +129,7 @@ public sealed interface ScanSource {
       ABSENT("absent "),
       /** It is new to the table. In a first load, that is so unless every sampled row has it. */
       NEW("new "),
-      /** Only releases before 0.6.0 have seen it, so it may have been renamed under them. */
-      UNCONFIRMED("unconfirmed "),
-      /** Those releases gave it positions in {@code SELECT *}, which the note's value lists. */
+      /** Releases before 0.6.0 gave it positions in {@code SELECT *}, which the note's value lists. */
       FORMER_PLACES("former places of "),
       /** It is text, though it may hold dates or numbers. */
       UNSURE_TEXT("unsure text "),

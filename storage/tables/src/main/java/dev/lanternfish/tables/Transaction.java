@@ -1,5 +1,7 @@
 package dev.lanternfish.tables;
 
+import java.util.Objects;
+import java.util.HashMap;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -78,6 +80,9 @@ public final class Transaction implements AutoCloseable {
 
   /** The folders of the tables that it has made, until those may have been committed. */
   private Set<String> ownFolders = new HashSet<>();
+
+  /** By folder, the version that a table's record of loads had when the table was first used. */
+  private final Map<String, Long> firstLoadRecords = new HashMap<>();
 
   Transaction(Tables tables, Storage storage, CatalogSnapshot base, FileNames names) {
     this.tables = tables;
@@ -387,7 +392,8 @@ public final class Transaction implements AutoCloseable {
 
   /**
    * Takes the files that a path matches out of that record, and counts them. Conflicts with a
-   * transaction that first changes the record.
+   * transaction that has changed the record since this one first used the table, or does so before
+   * the commit: this one may delete the rows of other files than it forgets.
    */
   public int forgetLoads(TableName name, String path) {
     relyOnColumns(name);
@@ -395,20 +401,32 @@ public final class Transaction implements AutoCloseable {
     String folder = table.entry().folder();
     LoadRecord seen = loadRecord(name);
     Set<String> files = storage.loadedFiles().matching(seen, path);
-    if (!files.isEmpty()) {
-      LoadRecord rest =
-          storage.loadedFiles().without(seen, files, names.loadedFiles(table.metadata()));
-      update(
-          catalog -> {
-            if (!LoadRecord.of(catalog, folder).equals(seen)) {
-              throw new ConflictException(
-                  "another writer has changed the files that table \"%s\" has loaded"
-                      .formatted(name));
-            }
-            return Change.NONE.put(LoadRecord.PREFIX + folder, rest);
-          });
+    if (!Objects.equals(firstLoadRecords.get(folder), versionOfLoadRecord(folder))) {
+      throw loadedMeanwhile(name);
     }
+    Change forget =
+        files.isEmpty()
+            ? Change.NONE
+            : Change.NONE.put(
+                LoadRecord.PREFIX + folder,
+                storage.loadedFiles().without(seen, files, names.loadedFiles(table.metadata())));
+    update(
+        catalog -> {
+          if (!LoadRecord.of(catalog, folder).equals(seen)) {
+            throw loadedMeanwhile(name);
+          }
+          return forget;
+        });
     return files.size();
+  }
+
+  private long versionOfLoadRecord(String folder) {
+    return staged.base().version(LoadRecord.PREFIX + folder);
+  }
+
+  private static ConflictException loadedMeanwhile(TableName name) {
+    return new ConflictException(
+        "another writer has changed the files that table \"%s\" has loaded".formatted(name));
   }
 
   /** Lets the commit pass this job's own {@link WriteClaim}. */
@@ -562,7 +580,10 @@ public final class Transaction implements AutoCloseable {
       stageDeferred();
     }
     Optional<TableEntry> entry = TableEntry.find(staged.view(), name);
-    entry.ifPresent(found -> reads.add(found, staged.base()));
+    if (entry.orElse(null) instanceof TableEntry found) {
+      reads.add(found, staged.base());
+      firstLoadRecords.computeIfAbsent(found.folder(), this::versionOfLoadRecord);
+    }
     return entry;
   }
 

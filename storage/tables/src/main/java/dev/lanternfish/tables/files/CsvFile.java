@@ -325,17 +325,7 @@ final class CsvFile implements TextFile {
 
   private void checkHeader(Wanted wanted) {
     if (settled.flag("only_new", false)) {
-      // A name that comes once more than in earlier files is no new name.
-      List<String> own =
-          IntStream.range(0, names.size())
-              .filter(
-                  i ->
-                      i >= written.size()
-                          || written.get(i).isEmpty()
-                          || written.get(i).equals(names.get(i)))
-              .mapToObj(names::get)
-              .toList();
-      wanted.expected().check("line " + headerLine + ": the header", own, this::mayLack, "");
+      wanted.expected().check("line " + headerLine + ": the header", names, this::mayLack, "");
       return;
     }
     // An export may gain or lose columns. One that does both is more likely another kind of file.

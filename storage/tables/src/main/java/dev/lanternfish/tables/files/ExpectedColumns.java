@@ -19,8 +19,8 @@ import java.util.stream.Stream;
 
 /**
  * Keeps a load from reading a renamed column as NULL. A CSV header, a Parquet schema or a JSON
- * object may lack a column that the statement reads, or have one that is new to the table, but not
- * both. The folders of its file count among its columns. Names are as the files write them.
+ * object must have each column that the statement reads, unless that is declared optional. The
+ * folders of its file count among its columns. Names are as the files write them.
  */
 final class ExpectedColumns {
   static final String OPTIONAL = "optional_columns";
@@ -33,7 +33,6 @@ final class ExpectedColumns {
   private final List<String> missingFolders = new ArrayList<>();
   private final List<String> newFolders = new ArrayList<>();
   private final Set<String> familiar = new HashSet<>();
-  private final Set<String> unconfirmed = new HashSet<>();
   private final List<String> optional;
 
   /** The scan must be a statement's only one of its source, so that it has all that is read. */
@@ -55,9 +54,6 @@ final class ExpectedColumns {
         familiar.add(name);
       } else if (isFolder && folders.contains(name)) {
         newFolders.add(name);
-      }
-      if (source.has(Note.UNCONFIRMED, column)) {
-        unconfirmed.add(name);
       }
       if (scan.columns().contains(i) && !given.contains(i)) {
         if (!isFolder) {
@@ -105,27 +101,22 @@ final class ExpectedColumns {
     Optional<String> added =
         Stream.concat(names.stream().filter(name -> !familiar.contains(name)), newFolders.stream())
             .findFirst();
-    if (missing.isEmpty() && added.isPresent()) {
-      throw new SqlException(
-          SqlState.BAD_COPY_FILE_FORMAT,
-          "%s has none of the columns that the statement reads, and has the new column \"%s\"; to load it as NULLs, give union_by_name => true%s"
-              .formatted(record, added.get(), advice));
-    }
-    if (added.isEmpty()) {
-      missing = missing.stream().filter(unconfirmed::contains).toList();
-      if (missing.isEmpty()) {
-        return;
+    if (missing.isEmpty()) {
+      if (added.isPresent()) {
+        throw new SqlException(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            "%s has none of the columns that the statement reads, and has the new column \"%s\"; to load it as NULLs, give union_by_name => true%s"
+                .formatted(record, added.get(), advice));
       }
+      return;
     }
     throw new SqlException(
         SqlState.BAD_COPY_FILE_FORMAT,
-        "%s lacks \"%s\", %s; if it was renamed, read the new name too, and let the old one be NULL with optional_columns => '%s'%s"
+        "%s lacks \"%s\", which the statement reads%s; to let it be NULL, give optional_columns => '%s', and if it was renamed, read the new name too%s"
             .formatted(
                 record,
                 missing.getFirst(),
-                added
-                    .map("which the statement reads, and has the new column \"%s\""::formatted)
-                    .orElse("which the statement reads, and no file has had since the upgrade"),
+                added.map(", and has the new column \"%s\""::formatted).orElse(""),
                 Stream.concat(optional.stream(), missing.stream())
                     .map(ExpectedColumns::listed)
                     .collect(joining(", ")),

@@ -41,6 +41,7 @@ public final class FileColumns {
           "on_change",
           "on_error",
           "may_drop_rows",
+          "former_part",
           "filename",
           "lossy",
           "null",
@@ -198,9 +199,6 @@ public final class FileColumns {
     for (KnownColumn column : known.byName().values()) {
       if (!shown.contains(column.name())) {
         others.add(column.written());
-        if (column.inherited()) {
-          notes.put(column.written(), Note.UNCONFIRMED);
-        }
       }
     }
     others.addAll(options.foldedNames(ExpectedColumns.OPTIONAL));

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.files;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import dev.lanternfish.core.type.SqlType;
 
 /**
@@ -9,17 +10,16 @@ import dev.lanternfish.core.type.SqlType;
  * @param guessed its type in CSV, JSON and folders' names
  * @param declared its type in Parquet. It is kept apart, since a guess says nothing about a schema.
  * @param inPath whether folders' names gave it last, even if the rows repeated it
- * @param inherited whether only releases before 0.6.0 have seen it, which let some renames through
  */
+@JsonIgnoreProperties("inherited") // Stored by 0.6.0.
 public record KnownColumn(
     String name,
     String written,
     SqlType guessed,
     SqlType declared,
-    boolean inPath,
-    boolean inherited) {
+    boolean inPath) {
   /** A column that no load has seen. */
   public static KnownColumn named(String name) {
-    return new KnownColumn(name, name, SqlType.UNKNOWN, SqlType.UNKNOWN, false, false);
+    return new KnownColumn(name, name, SqlType.UNKNOWN, SqlType.UNKNOWN, false);
   }
 }

@@ -59,8 +59,7 @@ public record KnownColumns(
               longNames.getOrDefault(name, name),
               isDeclared ? get(name).guessed() : type,
               isDeclared ? type : get(name).declared(),
-              inPath.contains(source.columns().indexOf(column)),
-              false);
+              inPath.contains(source.columns().indexOf(column)));
       if (!now.equals(byName.get(name))) {
         changed.add(now);
       }

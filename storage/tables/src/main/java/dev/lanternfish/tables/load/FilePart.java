@@ -1,5 +1,8 @@
 package dev.lanternfish.tables.load;
 
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
 import com.fasterxml.jackson.core.JsonPointer;
 import dev.lanternfish.plan.ScanSource;
 import java.util.Locale;
@@ -16,14 +19,37 @@ final class FilePart {
 
   static String of(Loads.Call call) {
     Map<String, String> options = call.options().values();
-    if (options.get("records") instanceof String records) {
+    return of(options.get("records"), options.get("sheet"));
+  }
+
+  static String of(@Nullable String records, @Nullable String sheet) {
+    if (records != null) {
       return "records => '%s'"
           .formatted(
               records.startsWith("/") ? records : JsonPointer.empty().appendProperty(records));
     }
-    return options.get("sheet") instanceof String sheet
-        ? "sheet => '%s'".formatted(sheet.toLowerCase(Locale.ROOT))
-        : WHOLE;
+    return sheet != null ? "sheet => '%s'".formatted(sheet.toLowerCase(Locale.ROOT)) : WHOLE;
+  }
+
+  /**
+   * What releases before 0.6.0 read of the files that they recorded, if the call declares it or all
+   * their feeds of its format agree. A call that names no part is taken to go on as they did.
+   */
+  static Optional<String> former(Loads.Call call, Collection<FormerFeed> feeds) {
+    if (of(call).equals(WHOLE)) {
+      return Optional.of(WHOLE);
+    }
+    if (call.options().values().get(Loads.FORMER_PART) instanceof String part) {
+      return Optional.of(
+          part.isEmpty() ? WHOLE : call.options().has("records") ? of(part, null) : of(null, part));
+    }
+    List<String> parts =
+        feeds.stream()
+            .filter(feed -> feed.name().startsWith(call.format() + " "))
+            .map(FormerFeed::part)
+            .distinct()
+            .toList();
+    return parts.stream().filter(part -> parts.size() == 1 && !part.equals(WHOLE)).findAny();
   }
 
   /** Notes in a source what its call reads. Describing the files may add to its options. */

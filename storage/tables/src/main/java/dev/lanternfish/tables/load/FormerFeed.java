@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.load;
 
+import com.google.common.base.Splitter;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
@@ -65,6 +66,12 @@ public record FormerFeed(
     return new KnownColumns(byName, places, arrays);
   }
 
+  /** Its {@link FilePart}. 0.5.0 put a sheet into the name, and 0.4.0 kept none. */
+  String part() {
+    List<String> pieces = Splitter.on('\0').splitToList(name);
+    return FilePart.of(records, pieces.size() % 2 == 0 ? pieces.get(1) : null);
+  }
+
   private KnownColumn widen(KnownColumn known, Column column) {
     SqlType type = column.type();
     boolean isDeclared = name.startsWith("parquet ") && !type.equals(SqlType.UNKNOWN);
@@ -76,8 +83,7 @@ public record FormerFeed(
         longNames.getOrDefault(column.name(), known.written()),
         mayBeGuessed ? TypeGuess.wider(known.guessed(), type) : known.guessed(),
         isDeclared ? type : known.declared(),
-        false,
-        true);
+        false);
   }
 
   private List<String> order() {

@@ -251,6 +251,11 @@ public final class LoadedFiles {
       return due;
     }
 
+    /** Those of releases before 0.6.0, in all their versions. */
+    List<FormerFeed> feeds() {
+      return Content.flat(newestFirst, Content::feeds).toList();
+    }
+
     KnownColumns columns() {
       Content all =
           Content.of(

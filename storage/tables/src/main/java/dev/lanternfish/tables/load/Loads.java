@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.load;
 
+import java.util.Optional;
 import static java.util.stream.Collectors.toSet;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -27,6 +28,8 @@ public final class Loads {
   public static final String ON_CHANGE = "on_change";
   public static final String ON_ERROR = "on_error";
   public static final String MAY_DROP_ROWS = "may_drop_rows";
+
+  static final String FORMER_PART = "former_part";
 
   private static final int REMEMBERED_FILES = 100_000;
 
@@ -67,6 +70,7 @@ public final class Loads {
     // A bad value fails the statement even while there is no file.
     var _ = call.options.flag(MAY_DROP_ROWS, false);
     LoadedFiles.Lookup loaded = segments.in(record);
+    Optional<String> formerPart = FilePart.former(call, loaded.feeds());
     var anyInDoubt = new AtomicBoolean();
     Map<String, ScanSource.File> onePerFolder = new ConcurrentHashMap<>();
     List<ScanSource.File> files =
@@ -75,7 +79,7 @@ public final class Loads {
             .expandOnly(
                 (at, now) -> {
                   onePerFolder.putIfAbsent(now.uri().substring(0, now.uri().lastIndexOf('/')), now);
-                  requireSamePart(call, loaded, now);
+                  requireSamePart(call, loaded, formerPart, now);
                   if (loaded.isInDoubt(at, now)) {
                     requireSkipped(now, onChange);
                     anyInDoubt.set(true);
@@ -98,9 +102,18 @@ public final class Loads {
   }
 
   /** A file is recorded as a whole, so another array or sheet of it would never load. */
-  private static void requireSamePart(Call call, LoadedFiles.Lookup loaded, ScanSource.File file) {
+  private static void requireSamePart(
+      Call call, LoadedFiles.Lookup loaded, Optional<String> formerPart, ScanSource.File file) {
+    if (loaded.file(file).isEmpty()) {
+      return;
+    }
     String wanted = FilePart.of(call);
-    String read = loaded.part(file).orElse(wanted);
+    if (!(loaded.part(file).or(() -> formerPart).orElse(null) instanceof String read)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "file \"%s\" was loaded into this table by a release that did not record its array or sheet, so it may lack the rows of %s: give the records or sheet that it was loaded with as former_part => '...', or '' for neither"
+              .formatted(file.uri(), wanted));
+    }
     boolean wasWhole = read.equals(FilePart.WHOLE);
     if (!read.equals(wanted) && !(wasWhole && onChange(call.options) == OnChange.SKIP)) {
       throw new SqlException(
@@ -136,7 +149,8 @@ public final class Loads {
     if (files.isEmpty() || (!load.predatesKnownColumns() && loaded.findOvertaken(load).isEmpty())) {
       return load;
     }
-    files.forEach(file -> requireSamePart(call, loaded, file));
+    Optional<String> formerPart = FilePart.former(call, loaded.feeds());
+    files.forEach(file -> requireSamePart(call, loaded, formerPart, file));
     return describe(
             call, files.stream().filter(file -> !loaded.hasOvertaken(load, file)).toList(), loaded)
         .quarantining(load.quarantined());
