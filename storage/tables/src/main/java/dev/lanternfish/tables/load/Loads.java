@@ -29,7 +29,7 @@ public final class Loads {
   public static final String ON_ERROR = "on_error";
   public static final String MAY_DROP_ROWS = "may_drop_rows";
 
-  static final String FORMER_PART = "former_part";
+  public static final String FORMER_PART = "former_part";
 
   private static final int REMEMBERED_FILES = 100_000;
 
