@@ -47,9 +47,10 @@ An old `jsonb` type does not bind, since it may stand for [mixed ids](bugs/fixed
 | Read its empty strings as NULL | A file with the one object `{"body": ""}` would store NULL |
 | **Keep it text, and let each use decide** | `v` shows `''` while `v IS NULL` is true. `text_columns` settles that |
 
-## What remains
+## A missing column
 
-A key that is renamed to one that the table has seen passes for a dropped key. So does one whose two names stood side by side in an earlier load.
-The two are the same bytes: `{"id": 2, "text": "b"}` is also an ordinary object that omits `body`. Refusing it would refuse every sparse feed, so a `NOT NULL` on the target declares which is meant.
+Rule 2 let a key that is renamed to a name that the table has seen pass for a dropped key. The two are the same bytes: `{"id": 2, "text": "b"}` is also an ordinary object that omits `body`.
+We first left that to a `NOT NULL` on the target, so as not to refuse sparse feeds. The manual's own recipe then [overwrote good values with NULL](bugs/fixed/Z6003-rename-to-a-known-name-loads-null.md).
+So a column that is read must now be in each record unless it is optional, whatever else the record has, and no name is *inherited* any more.
 
 `FileColumnsTest.eachValueLandsUnderItsOwnNameOrTheLoadFails` tags each value with its key, and permutes, adds, drops and renames keys in all three formats. A model of the rules says which loads must fail.
