@@ -1,5 +1,13 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.plan.ScanSource;
+import org.apache.parquet.format.Util;
+import org.apache.parquet.format.FileMetaData;
+import java.io.ByteArrayInputStream;
+import java.nio.ByteOrder;
+import java.nio.ByteBuffer;
+import java.util.HexFormat;
+import com.google.common.base.Utf8;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
@@ -307,6 +315,94 @@ class QuarantineTest {
     assertThat(states())
         .isEqualTo(
             Map.of("a", "quarantined", "b", "quarantined", "c", "quarantined", "d", "loaded"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"UTF-8", "UTF-16"})
+  void soIsOneOfAnyOtherCommonForm(String encoding) throws IOException {
+    arrive("good", "id,body\n1,a\n");
+    load("csv");
+    List<String> pages =
+        List.of(
+            "<h1>Bad Gateway</h1>\n",
+            "<!-- sign-in -->\n<html>\n<body>Sign in</body>\n</html>\n",
+            "<Error>\n<Code>Denied</Code>\n</Error>\n",
+            "{\n  \"error\": \"expired\"\n}\n",
+            "[{\"error\":1}]\n",
+            "Service Unavailable\n");
+    for (String page : pages) {
+      for (String start : List.of("", "\r\n".repeat(40), encoding.equals("UTF-8") ? "\uFEFF" : " ")) {
+        arrive("page" + (start + page).hashCode(), (start + page).getBytes(encoding));
+      }
+    }
+    arrive("sound", "id,body\n2,b\n".getBytes(encoding));
+    load("csv");
+    assertThat(ids()).containsExactly(1L, 2L);
+    assertThat(states().values()).filteredOn("quarantined"::equals).hasSize(3 * pages.size());
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"<id>,<body>\n1,</b>\n", "<id>\n1\n", "[id],[body]\n1,a\n", "{id}\n1\n"})
+  void aHeaderMayHaveBrackets(String content) throws IOException {
+    arrive("a", content);
+    assertThat(choose(node, "csv", drop, LoadRecord.EMPTY).source().files()).hasSize(1);
+  }
+
+  /** The plain way is Guava's check. The bytes are those at which UTF-8's rules change. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void jsonLoadsIfAndOnlyIfItIsUtf8(boolean namesEncoding) throws IOException {
+    byte[] leads = HexFormat.of().parseHex("c0c1c2dfe0e1edeff0f1f4f5ff");
+    byte[] tails = HexFormat.of().parseHex("808f909fa0bf");
+    String[] options = namesEncoding ? new String[] {"encoding", "UTF8"} : new String[0];
+    var random = new Random(1);
+    List<List<Object>> expected = new ArrayList<>();
+    for (long id = 0; id < 300; id++) {
+      byte[] text = new byte[2 + random.nextInt(3)];
+      for (int i = 0; i < text.length; i++) {
+        byte[] from = i == 0 ? leads : tails;
+        text[i] = from[random.nextInt(from.length)];
+      }
+      // Some lie across the end of the parser's buffer.
+      String row = " ".repeat(id % 2 == 0 ? 0 : 7_986 + random.nextInt(4)) + "{\"body\": \"%s\", \"id\": %d}";
+      arrive("f" + id, row.formatted(new String(text, ISO_8859_1), id).getBytes(ISO_8859_1));
+      if (Utf8.isWellFormed(text)) {
+        expected.add(List.of(new String(text, UTF_8), id));
+      }
+    }
+    assertThat(node.read(choose(node, "json", drop, LoadRecord.EMPTY, options).source()))
+        .hasSizeGreaterThan(20)
+        .containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void aParquetColumnOfAnUnknownLogicalTypeIsNoDamage() throws IOException {
+    byte[] ours = file("parquet", "plain", 1, 1);
+    int length = ByteBuffer.wrap(ours).order(ByteOrder.LITTLE_ENDIAN).getInt(ours.length - 8);
+    int start = ours.length - 8 - length;
+    FileMetaData metadata = Util.readFileMetaData(new ByteArrayInputStream(ours, start, length));
+    metadata.unsetKey_value_metadata();
+    metadata.setCreated_by("a later writer");
+    metadata.getSchema().getLast().unsetField_id();
+    metadata.getSchema().getLast().unsetConverted_type();
+    var written = new ByteArrayOutputStream();
+    Util.writeFileMetaData(metadata, written);
+    // In Thrift's compact form, the union's member STRING gives way to its 40th.
+    String footer = written.toString(ISO_8859_1).replace("body\u006c\u001c", "body\u006c\fP");
+    assertThat(footer).hasSize(written.size() + 1);
+    arrive(
+        "a",
+        ByteBuffer.allocate(start + footer.length() + 8)
+            .order(ByteOrder.LITTLE_ENDIAN)
+            .put(ours, 0, start)
+            .put(footer.getBytes(ISO_8859_1))
+            .putInt(footer.length())
+            .put("PAR1".getBytes(UTF_8))
+            .array());
+
+    ScanSource.Files source = choose(node, "parquet", drop, LoadRecord.EMPTY).source();
+    assertThat(source.columns()).extracting(Column::type).containsExactly(SqlType.BIGINT, SqlType.BYTEA);
+    assertThat(node.read(source)).extracting(List::getFirst).containsExactly(1L);
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import java.util.stream.Stream;
 import static java.util.Objects.requireNonNull;
 
 import java.util.HashSet;
@@ -16,11 +17,18 @@ import org.jspecify.annotations.Nullable;
 final class PipelineModel {
   static final String OK = "ok";
 
+  private static final int NEVER = Integer.MAX_VALUE;
+
   static final class Step {
     /** Empty if it has ticks. */
     List<String> after = List.of();
 
     final Set<String> tokens = new HashSet<>();
+
+    /** The steps above that have begun a run while it waited, with how many they had begun then. */
+    final Map<String, Integer> gaveWayTo = new TreeMap<>();
+
+    int runs;
     boolean paused;
     int statement;
     int lastPolledYear = -1;
@@ -49,14 +57,36 @@ final class PipelineModel {
     return step(lower).after.stream().anyMatch(job -> job.equals(upper) || follows(job, upper));
   }
 
-  private boolean isReady(String name) {
+  private boolean isOwed(String name) {
     Step step = step(name);
     return !step.after.isEmpty()
         && !step.paused
         && !isRunning(name)
         && step.tokens.containsAll(step.after)
-        && step.after.stream().allMatch(job -> step(job).state == JobEntry.State.COMMITTED)
-        && steps.keySet().stream().noneMatch(job -> follows(name, job) && isRunning(job));
+        && above(name).noneMatch(this::hasStopped);
+  }
+
+  private boolean isReady(String name) {
+    return isOwed(name)
+        && above(name)
+            .filter(this::isRunning)
+            .allMatch(job -> step(name).gaveWayTo.getOrDefault(job, NEVER) < step(job).runs);
+  }
+
+  private Stream<String> above(String name) {
+    return steps.keySet().stream().filter(job -> follows(name, job));
+  }
+
+  /** After a failure, the steps below wait for a new commit, as if they had never waited. */
+  private void noteBelow(String name) {
+    for (String lower : steps.keySet().stream().filter(job -> follows(job, name)).toList()) {
+      if (hasStopped(name)) {
+        step(lower).tokens.remove(name);
+        step(lower).gaveWayTo.clear();
+      } else if (isOwed(lower)) {
+        step(lower).gaveWayTo.putIfAbsent(name, step(name).runs + 1);
+      }
+    }
   }
 
   boolean mayStart(String name) {
@@ -68,6 +98,9 @@ final class PipelineModel {
 
   void start(String name) {
     Step step = step(name);
+    noteBelow(name);
+    step.runs++;
+    step.gaveWayTo.clear();
     step.state = JobEntry.State.RUNNING;
     step.runsStatement = step.statement;
     step.tokens.clear();
@@ -102,6 +135,7 @@ final class PipelineModel {
     }
     step(name).after = after;
     step(name).tokens.retainAll(after);
+    step(name).gaveWayTo.clear();
     return OK;
   }
 
@@ -123,6 +157,7 @@ final class PipelineModel {
 
   String cancel(String name) {
     step(name).paused = true;
+    step(name).gaveWayTo.clear();
     if (isRunning(name)) {
       step(name).state = JobEntry.State.CANCELLED;
     }
@@ -132,6 +167,7 @@ final class PipelineModel {
   String resume(String name) {
     Step step = step(name);
     if (hasStopped(name) && step.runsStatement == step.statement) {
+      noteBelow(name);
       step.state = JobEntry.State.RUNNING;
     } else if (!step.paused) {
       return step.state == null ? "42704" : "55000";
@@ -148,6 +184,7 @@ final class PipelineModel {
       return "55000";
     }
     steps.remove(name);
+    steps.values().forEach(step -> step.gaveWayTo.replace(name, 0));
     return OK;
   }
 }

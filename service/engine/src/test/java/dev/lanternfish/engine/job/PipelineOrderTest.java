@@ -1,5 +1,13 @@
 package dev.lanternfish.engine.job;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Random;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -106,11 +114,92 @@ class PipelineOrderTest {
     assertThat(due()).isEmpty();
     commit("load");
 
-    for (String next : List.of("export", "enrich", "load")) {
+    // The export waits for one more night's steps, and then for none.
+    for (String next : List.of("enrich", "load")) {
       assertThat(due()).containsExactly(next);
       node.tick(now);
     }
+    nextNight();
+    commit("load");
+    commit("enrich");
+    assertThat(due()).containsExactly("enrich", "export");
+    node.tick(now);
+    node.tick(now);
     assertThat(running()).containsExactly("enrich", "export", "load");
+  }
+
+  /** Ticks are always due, and the run that has lasted longest, or nearly, ends next. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3, 4})
+  void everyStepRunsInTheEndHoweverRunsOverlap(int seed) {
+    var random = new Random(seed);
+    List<String> names = new ArrayList<>(List.of("load", "other"));
+    node.run("SUBMIT JOB other SCHEDULE '0 2 * * *'" + WORK);
+    for (int i = 0; i < 4; i++) {
+      String after = random.ints(2, 0, names.size()).mapToObj(names::get).collect(joining(", "));
+      names.add("step" + i);
+      node.run("SUBMIT JOB step" + i + " AFTER " + after + WORK);
+    }
+    Set<String> idle = new HashSet<>(names);
+    List<String> oldestFirst = new ArrayList<>();
+    for (int commits = 0; commits < 200 && !idle.isEmpty(); commits++) {
+      nextNight();
+      while (!due().isEmpty()) {
+        node.tick(now);
+      }
+      running().stream().filter(name -> !oldestFirst.contains(name)).forEach(oldestFirst::add);
+      oldestFirst.forEach(idle::remove);
+      commit(oldestFirst.remove(random.nextInt(Math.min(2, oldestFirst.size()))));
+    }
+    assertThat(idle).isEmpty();
+  }
+
+  @Test
+  void noStepRunsBelowAFailureAtAnyDistance() {
+    node.run("SUBMIT JOB totals AFTER load" + WORK);
+    node.run("SUBMIT JOB export AFTER totals" + WORK);
+    node.tick(now);
+    commit("load");
+    node.tick(now);
+    node.run("RUN JOB export");
+    commit("export");
+    nextNight();
+    node.tick(now);
+    node.change("load", run -> run.stoppedBy(new SqlException(SqlState.DIVISION_BY_ZERO, "")));
+    commit("totals");
+    assertThat(due()).isEmpty();
+    assertThat(new Pipeline(catalog()).leftOutBelow("totals")).containsExactly("export");
+    assertThatThrownBy(() -> node.run("WAIT FOR JOB export"))
+        .hasMessageContaining("\"load\" has failed");
+
+    node.run("RESUME JOB load");
+    for (List<String> steps : List.of(List.of("load", "totals"), List.of("totals", "export"))) {
+      assertThat(due()).isEmpty();
+      commit(steps.getFirst());
+      assertThat(due()).containsExactly(steps.getLast());
+      node.tick(now);
+    }
+  }
+
+  @Test
+  void aWaitOutlastsARunThatBeganBeforeTheLatestCommitAboveButNoLaterTick() {
+    node.run("SUBMIT JOB sum AFTER load" + WORK);
+    node.tick(now);
+    commit("load");
+    node.tick(now);
+    nextNight();
+    node.tick(now);
+    var awaited = new AwaitedRun("sum");
+    for (String name : List.of("load", "sum")) {
+      assertThat(awaited.isToCome(catalog())).isTrue();
+      commit(name);
+    }
+    assertThat(awaited.isToCome(catalog())).isTrue();
+    nextNight();
+    node.tick(now);
+    node.tick(now);
+    assertThat(running()).containsExactly("load", "sum");
+    assertThat(awaited.isToCome(catalog())).isFalse();
   }
 
   @Test

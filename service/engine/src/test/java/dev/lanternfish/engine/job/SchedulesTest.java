@@ -38,6 +38,7 @@ class SchedulesTest {
   private final Set<String> held = ConcurrentHashMap.newKeySet();
   private final CompletableFuture<Void> released = new CompletableFuture<>();
   private volatile boolean overflows;
+  private volatile boolean refusesWrites;
   private final InMemoryStore store =
       new InMemoryStore() {
         @Override
@@ -52,6 +53,14 @@ class SchedulesTest {
             throw StoreException.unclear("no answer", null);
           }
           return super.get(key);
+        }
+
+        @Override
+        public void put(String key, byte[] content) {
+          if (refusesWrites) {
+            throw StoreException.unclear("no answer", null);
+          }
+          super.put(key, content);
         }
       };
 
@@ -164,6 +173,27 @@ class SchedulesTest {
 
     silent.clear();
     second.tick(night(1));
+    assertThat(runs()).containsExactly(JobEntry.State.RUNNING);
+  }
+
+  @Test
+  void aRunThatKeepsFailingToStartBesideASoundStoreIsRecordedAsFailed() {
+    store.list("tables/").forEach(file -> silent.add(file.key()));
+    assertThatThrownBy(() -> second.tick(night(1))).hasMessageContaining("no answer");
+    second.tick(night(1).plusSeconds(60));
+    assertFails(first, "WAIT FOR JOB nightly", "58030");
+  }
+
+  @Test
+  void anOutageOfTheStoreFailsNoRun() {
+    store.list("tables/").forEach(file -> silent.add(file.key()));
+    for (int minute = 0; minute < 4; minute++) {
+      refusesWrites = minute < 3;
+      Instant time = night(1).plusSeconds(60L * minute);
+      assertThatThrownBy(() -> second.tick(time)).hasMessageContaining("no answer");
+    }
+    silent.clear();
+    second.tick(night(1).plusSeconds(240));
     assertThat(runs()).containsExactly(JobEntry.State.RUNNING);
   }
 

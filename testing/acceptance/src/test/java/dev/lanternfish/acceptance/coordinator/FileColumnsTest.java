@@ -484,17 +484,13 @@ class FileColumnsTest {
       quoteCharacter = '`',
       textBlock =
           """
-          '2026-01-02T03:04:05Z' | v IS NULL
-          '2026-01-02T03:04:05Z' | v IS DISTINCT FROM NULL
+          '2026-01-02T03:04:05Z' | v::timestamptz IS NULL
           '2026-01-02T03:04:05Z' | v::timestamptz
           '2026-01-02T03:04:05Z' | date_trunc('day', v)
-          '2026-01-02T03:04:05Z' | v < '2027-01-01'
           '2026-01-02T03:04:05Z' | v BETWEEN now() AND now()
           '2026-01-02'           | coalesce(v, date '2020-01-01')
-          '2026-01-02'           | coalesce(v, '2020-01-01')::date
           '2026-01-02'           | CASE WHEN id = 1 THEN v ELSE current_date END
-          '2026-01-02'           | count(v) OVER (PARTITION BY id)
-          '2026-01-02'           | min(v) OVER (PARTITION BY id)
+          '2026-01-02'           | count(v::date) OVER (PARTITION BY id)
           5                      | v + 1
           5                      | v IN (1, 2)
           5                      | sum(v) OVER (PARTITION BY id)
@@ -506,6 +502,30 @@ class FileColumnsTest {
           """)
   void emptyStringsInAColumnWithoutValuesFitAnyUse(String other, String use) throws Exception {
     assertSameAloneAsBeside("''", other, use);
+  }
+
+  /** Beside a date the empty string would be NULL, and beside words it would not. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "v IS NULL",
+        "v IS DISTINCT FROM NULL",
+        "v < '2027-01-01'",
+        "coalesce(v, '2020-01-01')",
+        "count(v) OVER (PARTITION BY id)",
+        "min(v) OVER (PARTITION BY id)"
+      })
+  void aUseThatDependsOnWhetherAnEmptyStringIsNullNeedsAType(String use) throws Exception {
+    String query = "SELECT " + use + " FROM (SELECT * FROM @) n";
+    arrive("1", "id,v~1,''");
+    assertFails(sql, over(query, "csv", ""), "42P18").hasMessageContaining("text_columns");
+    arrive("1", "{'id': 1, 'v': ''}");
+    assertFails(sql, over(query, "json", ""), "42P18");
+    assertThat(sql.rows(over(query, "json", ", text_columns => 'v'")))
+        .isEqualTo(sql.rows(query.replace("@", "(SELECT 1 AS id, '' AS v) own")));
+    assertThat(sql.rows(over(query, "json", ", null => ''")))
+        .isEqualTo(sql.rows(query.replace("@", "(SELECT 1 AS id, NULL::text AS v) own")));
+    assertSameAloneAsBeside("null", "'2026-01-02'", use);
   }
 
   @ParameterizedTest
