@@ -23,10 +23,17 @@ The first wording was "each job that it names has committed since its own last r
   join Monday's labels with Tuesday's totals. So each job's *latest* run must have committed.
 - "Nothing upstream is running" starves a follower whose first step runs without gaps, and lets a step slip in between a commit and the start
   that this commit is about to cause. Letting the lower step always go first cures the one, but leaves `export AFTER load, enrich` a night behind for good.
-  Letting the upper one always go first starves the third step of a chain. So the step that has been ready longer goes first, the upper in a tie, and a tick last.
+  Letting the upper one always go first starves the third step of a chain. So at first the step that had been ready longer went first.
 
-A step that names both a job and that job's follower can still starve, if the first never rests. Holding a tick until the whole graph has ended, as
-Snowflake does, would cure that, but one stuck export would then stop the loads.
+That [still starved steps](bugs/fixed/Z6202-last-step-starves.md) below runs that leave no gap. The other options were weighed on paper:
+
+| option | why not, or why |
+|---|---|
+| Date readiness from the first commit that was not followed, or let the step that began longest ago go first | After a pause or a failure, an export goes first with last night's figures. Below two slow steps that overlap, it is never ready at all |
+| Hold a tick or a sibling until the step has run, as Snowflake does for the whole graph | One stuck step would stop the loads |
+| A step waits for all above it, but lets each start ahead of it only once | Chosen. Nothing above is held, and no clock is compared. Each start notes itself in the steps that it passes. Once those runs have ended, the step starts on the last commits, even if later runs are under way |
+
+A tick still waits for the followers that can start.
 
 Measured once, on a local store with two coordinators and a worker on six shared cores, with 991 schedules, from one run's `ended_at` to the next one's `submitted_at`:
 

@@ -326,6 +326,9 @@ public final class JobCommands {
                 !now.queryId().equals(job.queryId()) || now.epoch() != job.epoch(),
                 name,
                 "was changed by another session meanwhile");
+            if (catalog.contains(Schedule.KEYSPACE, name)) {
+              new Pipeline(catalog).noteStartOf(now);
+            }
             catalog.put(
                 JobEntry.KEYSPACE,
                 name,

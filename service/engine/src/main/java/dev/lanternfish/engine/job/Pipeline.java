@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import java.util.HashSet;
+import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -19,7 +21,7 @@ import java.util.stream.Stream;
 
 /**
  * The graph that AFTER makes of the schedules in one catalog, and which of its steps are due. No
- * commit sends a signal: all follows from each schedule's latest run, so a crash loses nothing. See
+ * commit sends a signal: all follows from each schedule's latest run and from what each start has noted, so a crash loses nothing. See
  * journal/pipelines.md.
  */
 final class Pipeline {
@@ -37,45 +39,56 @@ final class Pipeline {
   }
 
   /**
-   * A run that starts holds back all below it. So of two ready steps on one path, the one that has
-   * waited longer goes first, the upper one in a tie, and a tick goes last. Otherwise a schedule
-   * whose runs leave no gap would starve its followers.
+   * A tick waits for the followers that can start. A follower waits for the steps above it, but
+   * gives way to each only once, so that runs which leave no gap starve no step.
    */
   boolean isDue(Schedule step, Instant now) {
-    if (step.after() == null) {
-      return step.isDueAt(catalog, now)
-          && !isRunning(step.name())
-          && below(step.name()).noneMatch(this::isReady);
-    }
-    if (!isReady(step.name())) {
-      return false;
-    }
-    Instant since = readySince(step.name());
-    return above(step.name()).filter(this::isReady).allMatch(up -> since.isBefore(readySince(up)))
-        && below(step.name())
-            .filter(this::isReady)
-            .noneMatch(down -> readySince(down).isBefore(since));
+    String name = step.name();
+    return step.after() == null
+        ? step.isDueAt(catalog, now) && !isRunning(name) && below(name).noneMatch(this::isReady)
+        : isReady(name) && awaitedAbove(name).noneMatch(this::isReady);
   }
 
-  /**
-   * Whether it has a new commit of each job that it names, and neither it nor any above it runs.
-   */
+  /** Whether it is owed a run, and no job that it waits for is running. */
   private boolean isReady(String name) {
     return ready.computeIfAbsent(
-        name,
-        _ ->
-            step(name).after() instanceof Upstream after
-                && !after.paused()
-                && after.jobs().stream().allMatch(job -> after.hasNewCommit(job, catalog))
-                && !isRunning(name)
-                && above(name).noneMatch(this::isRunning));
+        name, _ -> isOwedARun(name) && awaitedAbove(name).noneMatch(this::isRunning));
   }
 
-  private Instant readySince(String name) {
-    return step(name).follows().stream()
-        .map(job -> requireNonNull(catalog.require(JobEntry.KEYSPACE, job).ended()))
-        .max(Comparator.naturalOrder())
-        .orElseThrow();
+  private boolean isOwedARun(String name) {
+    return hasCommitsToFollow(name) && !isRunning(name) && stoppedAbove(name).isEmpty();
+  }
+
+  /** Whether it is not paused, and has a new commit of each job that it names. */
+  boolean hasCommitsToFollow(String name) {
+    return step(name).after() instanceof Upstream after
+        && !after.paused()
+        && after.jobs().stream().allMatch(job -> after.hasNewCommit(job, catalog));
+  }
+
+  private Stream<String> awaitedAbove(String name) {
+    Upstream after = requireNonNull(step(name).after());
+    return above(name).filter(job -> after.waitsFor(job, catalog));
+  }
+
+  /** Tells the steps below of a run that is about to start or be resumed, in the same edit. */
+  void noteStartOf(JobEntry run) {
+    String name = run.name();
+    for (String lower : below(name).toList()) {
+      Upstream before = requireNonNull(step(lower).after());
+      Upstream after =
+          hasStopped(name) ? before.afterFailureOf(name) : before.keepingCommitOf(name, catalog);
+      if (isOwedARun(lower)) {
+        after = after.givingWayTo(run);
+      }
+      if (!after.equals(before)) {
+        step(lower).following(after).put(catalog);
+      }
+    }
+  }
+
+  private boolean hasStopped(String name) {
+    return latestRun(name).map(JobEntry::failure).isPresent();
   }
 
   boolean isRunning(String name) {
@@ -100,27 +113,34 @@ final class Pipeline {
   List<String> leftOutBelow(String name) {
     List<String> lower = below(name).toList();
     Map<String, Boolean> commits = new HashMap<>(Map.of(name, true));
-    Iterable<String> upperFirst =
-        Traverser.<String>forGraph(job -> step(job).follows()).depthFirstPostOrder(lower);
-    for (String job : upperFirst) {
+    Set<String> held = new HashSet<>();
+    for (String job : upperFirst(lower)) {
+      boolean isHeld = step(job).follows().stream().anyMatch(held::contains);
       boolean follows =
           step(job).after() instanceof Upstream after
               && !after.paused()
               && after.jobs().stream()
                   .allMatch(
                       up -> commits.getOrDefault(up, false) || after.hasNewCommit(up, catalog));
-      commits.putIfAbsent(job, follows || isRunning(job));
+      commits.putIfAbsent(job, (follows && !isHeld) || isRunning(job));
+      if (isHeld || (!commits.getOrDefault(job, false) && hasStopped(job))) {
+        held.add(job);
+      }
     }
     return lower.stream().filter(job -> !commits.getOrDefault(job, false)).sorted().toList();
   }
 
-  /** A failed or cancelled run above a step, which has stopped since the step last began. */
+  /** Some steps and all above them, each after those that it follows. */
+  Iterable<String> upperFirst(List<String> names) {
+    return Traverser.<String>forGraph(job -> step(job).follows()).depthFirstPostOrder(names);
+  }
+
+  /** Of the steps above whose latest run has failed or was cancelled, the last such run to end. */
   Optional<JobEntry> stoppedAbove(String name) {
-    Instant began = latestRun(name).map(JobEntry::submitted).orElse(Instant.MIN);
     return above(name)
         .flatMap(job -> latestRun(job).stream())
-        .filter(run -> run.failure() != null && requireNonNull(run.ended()).isAfter(began))
-        .findFirst();
+        .filter(run -> run.failure() != null)
+        .max(Comparator.comparing(run -> requireNonNull(run.ended())));
   }
 
   /** Why a follower does not start. Empty if it is paused, running or about to run. */
@@ -160,11 +180,11 @@ final class Pipeline {
     return Streams.stream(Traverser.forGraph(next).breadthFirst(name)).skip(1);
   }
 
-  private Schedule step(String name) {
+  Schedule step(String name) {
     return requireNonNull(steps.get(name));
   }
 
-  private Optional<JobEntry> latestRun(String name) {
+  Optional<JobEntry> latestRun(String name) {
     return catalog.get(JobEntry.KEYSPACE, name);
   }
 }

@@ -42,6 +42,9 @@ record PipelineCommands(StatementScope scope, Jobs jobs, Consumer<Edit> commit) 
               now,
               now,
               run -> run.with(run.check(scope, name, schedule.user(), trial.transaction())));
+      if (next.passingError().orElse(null) instanceof SqlException error) {
+        throw error;
+      }
       commit.accept(
           catalog -> {
             var _ = runnable(catalog, name, principal);
@@ -67,7 +70,7 @@ record PipelineCommands(StatementScope scope, Jobs jobs, Consumer<Edit> commit) 
             .notice(
                 Notice.warning(
                     SqlState.WARNING,
-                    "these steps will not follow, since they are paused or also wait for other jobs: "
+                    "these steps will not follow, since they are paused, are below a failure or also wait for other jobs: "
                         + String.join(", ", leftOut)));
       }
     }

@@ -136,7 +136,11 @@ public record Schedule(
 
   /** After the start of a run on this snapshot. Changes nothing in one that has ticks. */
   Schedule havingSeen(CatalogView snapshot) {
-    return after == null ? this : timed(null, null, null, after.havingSeen(snapshot));
+    return after == null ? this : following(after.havingSeen(snapshot));
+  }
+
+  Schedule following(Upstream upstream) {
+    return timed(null, null, null, upstream);
   }
 
   Schedule resumedAt(Instant time) {

@@ -123,51 +123,20 @@ final class ScheduleCommands {
     return found.isPresent();
   }
 
-  /**
-   * Waits until the schedule's latest run is the one that WAIT FOR JOB means: its first, or the one
-   * that the runs above it are leading to. Returns at once if the name is no schedule's.
-   */
+  /** Waits until the {@link AwaitedRun} has begun. Returns at once if the name is no schedule's. */
   void awaitRun(String name) {
     Principal principal = scope.sessionUser();
     Catalog store = scope.services().catalog();
     CatalogSnapshot seen = store.snapshot();
-    Optional<String> before = latestRun(new CatalogView(seen), name);
-    while (isRunToCome(new CatalogView(seen), name, principal, before)) {
+    var run = new AwaitedRun(name);
+    while (owned(new CatalogView(seen), name, principal).isPresent()
+        && run.isToCome(new CatalogView(seen))) {
       scope.caller().releaseSnapshot();
       while (store.cached().version() == seen.version()) {
         scope.tracked().pause(JobCommands.POLL);
       }
       seen = store.cached();
     }
-  }
-
-  private static boolean isRunToCome(
-      CatalogView catalog, String name, Principal principal, Optional<String> before) {
-    if (!(owned(catalog, name, principal).orElse(null) instanceof Schedule schedule)
-        || !latestRun(catalog, name).equals(before)) {
-      return false;
-    }
-    if (schedule.after() != null && !schedule.isPaused()) {
-      var pipeline = new Pipeline(catalog);
-      if (pipeline.busyUpTo(name).isPresent()) {
-        return !pipeline.isRunning(name);
-      }
-      if (pipeline.stoppedAbove(name).orElse(null) instanceof JobEntry stopped) {
-        throw new SqlException(
-            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-            "job \"%s\" did not run, since job \"%s\" %s"
-                .formatted(name, stopped.name(), Pipeline.end(stopped)));
-      }
-    }
-    if (before.isEmpty() && schedule.isPaused()) {
-      throw new SqlException(
-          SqlState.QUERY_CANCELED, "job \"" + name + "\" was paused before its first run");
-    }
-    return before.isEmpty();
-  }
-
-  private static Optional<String> latestRun(CatalogView catalog, String name) {
-    return catalog.get(JobEntry.KEYSPACE, name).map(JobEntry::queryId);
   }
 
   /** A part of CANCEL JOB. Returns whether the name is a schedule's. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.job;
 
+import org.jspecify.annotations.Nullable;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.batch.BatchOrder;
@@ -17,7 +18,7 @@ import java.util.function.UnaryOperator;
 final class ScheduledRun {
   private static final int KEPT_RUNS = 60;
 
-  private record Checked(JobEntry run, JobDefinition definition) {}
+  private record Checked(JobEntry run, JobDefinition definition, @Nullable SqlException error) {}
 
   private final Services services;
   private final Schedule schedule;
@@ -28,7 +29,7 @@ final class ScheduledRun {
   private final CatalogView decidedIn;
 
   private final Optional<JobEntry> last;
-  private final Checked checked;
+  private Checked checked;
 
   /**
    * @param schedule as the trial's snapshot has it
@@ -52,10 +53,7 @@ final class ScheduledRun {
     JobBookmark.store(schedule.name(), checked.definition(), trial.transaction());
   }
 
-  /**
-   * A run that cannot start is recorded as failed and has no snapshot, unless it is the store that
-   * is at fault.
-   */
+  /** A run that cannot start has failed, and has no snapshot. */
   private Checked check(Instant due, UnaryOperator<JobDefinition> check) {
     JobDefinition template = schedule.template();
     JobEntry run =
@@ -67,14 +65,25 @@ final class ScheduledRun {
           run,
           check
               .apply(template.startingOn(trial.transaction(), clock))
-              .afterItsFiles(services, run, trial, clock));
+              .afterItsFiles(services, run, trial, clock),
+          null);
     } catch (RuntimeException | StackOverflowError e) {
       SqlException error = SqlException.from(e);
-      if (AssignmentFailure.passes(error)) {
-        throw e;
-      }
-      return new Checked(run.stoppedBy(error), template);
+      return new Checked(run.stoppedBy(error), template, error);
     }
+  }
+
+  /**
+   * Its check's error, if a store, a bucket or a disk was silent or full. The cluster's own store
+   * has taken the bookmark since.
+   */
+  Optional<SqlException> passingError() {
+    return Optional.ofNullable(checked.error()).filter(AssignmentFailure::passes);
+  }
+
+  /** For a run that the catalog cannot take, such as one with too long a list of files. */
+  void fail(SqlException error) {
+    checked = new Checked(checked.run().stoppedBy(error), schedule.template(), error);
   }
 
   JobEntry entry() {
@@ -88,21 +97,23 @@ final class ScheduledRun {
   /** Whether its definition still stands, and no run of it has started or changed meanwhile. */
   boolean isNextIn(CatalogView catalog) {
     return catalog.get(Schedule.KEYSPACE, schedule.name()).filter(schedule::isDefinedAs).isPresent()
-        && catalog
-            .get(JobEntry.KEYSPACE, schedule.name())
-            .map(JobEntry::run)
-            .equals(last.map(JobEntry::run));
+        && latestRun(catalog, schedule.name()).equals(last.map(JobEntry::run));
   }
 
   /** Whether its snapshot holds the latest commit of each job that it follows. */
   boolean hasSeenAllIn(CatalogView catalog) {
-    return !(schedule.after() instanceof Upstream after)
-        || after.havingSeen(decidedIn).equals(after.havingSeen(catalog));
+    return schedule.follows().stream()
+        .allMatch(job -> latestRun(catalog, job).equals(latestRun(decidedIn, job)));
+  }
+
+  private static Optional<String> latestRun(CatalogView catalog, String job) {
+    return catalog.get(JobEntry.KEYSPACE, job).map(JobEntry::run);
   }
 
   /** Only if it {@link #isNextIn} this catalog. The same edit notes what the run follows. */
   void start(CatalogView catalog) {
     JobDefinition definition = checked.definition();
+    new Pipeline(catalog).noteStartOf(checked.run());
     Schedule latest = catalog.require(Schedule.KEYSPACE, schedule.name());
     catalog.get(JobEntry.KEYSPACE, schedule.name()).ifPresent(ended -> archive(catalog, ended));
     (definition.meanings() instanceof ResolvedNames found ? latest.with(found) : latest)

@@ -1,5 +1,9 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.SqlException;
+import java.util.Map;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
@@ -34,6 +38,10 @@ public final class Schedules {
   public static final Duration INTERVAL = Duration.ofMillis(100);
 
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
+
+  /** A start is tried again for this long if a bucket or a disk fails it, and is then a failed run. */
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
   private static final int STARTS_PER_USER = 4;
   private static final Logger LOG = LoggerFactory.getLogger(Schedules.class);
 
@@ -54,6 +62,10 @@ public final class Schedules {
       CacheBuilder.newBuilder()
           .weakValues()
           .build(CacheLoader.from(() -> new Semaphore(STARTS_PER_USER)));
+
+  /** By name, since when each try has failed while the cluster's own store was sound. */
+  private final Map<String, Instant> failingSince =
+      CacheBuilder.newBuilder().expireAfterWrite(PATIENCE).<String, Instant>build().asMap();
 
   private long polledVersion;
   private long polledNanos = System.nanoTime();
@@ -165,6 +177,7 @@ public final class Schedules {
 
   /** The decision is made again on the run's own snapshot, and once more in its commit. */
   private void start(String name, InstantSource clock) {
+    Instant firstFailure = failingSince.remove(name);
     try (var trial = new JobDryRun(services)) {
       // Read once, since the clock may be stepped meanwhile.
       Instant now = clock.instant();
@@ -181,6 +194,12 @@ public final class Schedules {
               now,
               due.dueSince(now),
               run -> run.with(run.check(services, name, due.user(), trial.transaction())));
+      Instant since = Objects.requireNonNullElse(firstFailure, now);
+      if (next.passingError().orElse(null) instanceof SqlException error
+          && Duration.between(since, now).abs().compareTo(PATIENCE) < 0) {
+        failingSince.put(name, since);
+        throw error;
+      }
       Edit start =
           catalog -> {
             if (next.isNextIn(catalog)
@@ -192,13 +211,25 @@ public final class Schedules {
               catalog.update(Schedule.KEYSPACE, name, started -> started.dueAfter(clock.instant()));
             }
           };
-      var after = new CatalogView(services.catalog().commit(start::changeOf));
+      var after = new CatalogView(commit(start, next));
       if (after.get(JobEntry.KEYSPACE, name).filter(next::is).isPresent()) {
         LOG.info("Schedule {} was due at {}", name, due.dueSince(now));
         next.deleteFilesOfLastRun();
       }
     }
     jobs.reconcile();
+  }
+
+  private CatalogSnapshot commit(Edit start, ScheduledRun next) {
+    try {
+      return services.catalog().commit(start::changeOf);
+    } catch (SqlException e) {
+      if (e.state() != SqlState.PROGRAM_LIMIT_EXCEEDED) {
+        throw e;
+      }
+      next.fail(e);
+      return services.catalog().commit(start::changeOf);
+    }
   }
 
   private static Optional<Schedule> due(CatalogView catalog, String name, Instant now) {
