@@ -45,7 +45,8 @@ An old `jsonb` type does not bind, since it may stand for [mixed ids](bugs/fixed
 |---|---|
 | Bind it as an untyped NULL | A subquery makes that text again, and a value beyond the skim would be lost |
 | Read its empty strings as NULL | A file with the one object `{"body": ""}` would store NULL |
-| **Keep it text, and let each use decide** | `v` shows `''` while `v IS NULL` is true. `text_columns` settles that |
+| Keep it text, and let each use decide | `v` [showed `''` while `v IS NULL` was true](bugs/fixed/Z6011-empty-string-is-also-null.md) |
+| **Keep it text, let a cast give NULL, and refuse a use that depends on the choice** | Such a use needs a cast or `text_columns` |
 
 ## A missing column
 

@@ -121,6 +121,8 @@ public sealed interface ScanSource {
     public enum Note {
       /** It is text for lack of values. */
       NO_VALUES("no values in "),
+      /** Its files have shown empty strings, and no value. */
+      EMPTY_STRINGS("empty strings in "),
       /** The files' paths give it. */
       IN_PATH("path gives "),
       /** No file has shown it, so far as they were looked at. */

@@ -388,7 +388,7 @@ class QuarantineTest {
     var written = new ByteArrayOutputStream();
     Util.writeFileMetaData(metadata, written);
     // In Thrift's compact form, the union's member STRING gives way to its 40th.
-    String footer = written.toString(ISO_8859_1).replace("body\u006c\u001c", "body\u006c\fP");
+    String footer = written.toString(ISO_8859_1).replace("bodyl\34", "bodyl\fP");
     assertThat(footer).hasSize(written.size() + 1);
     arrive(
         "a",

@@ -14,6 +14,8 @@ public final class Variable implements Term {
     NONE,
     /** A file's column that is text only because it has shown no value, so it may be cast. */
     NO_VALUES,
+    /** The same, with empty strings, which would be NULL in any other type. */
+    EMPTY_STRINGS,
     /** The draw by which TABLESAMPLE takes a row. */
     SAMPLE_DRAW
   }

@@ -100,7 +100,7 @@ final class AggregateBinder {
     List<Term> arguments =
         typing.arguments(bound, signature.parameters()).stream()
             .map(aggregation.distinct() ? typing::key : typing::typed)
-            .map(term -> call.name().matches("count|min|max") ? typing.emptyAsNull(term) : term)
+            .map(term -> call.name().matches("count|min|max") ? Typing.withClearNulls(term) : term)
             .toList();
     List<Ordering> orderBy = new ArrayList<>();
     for (SortItem item : aggregation.orderBy()) {

@@ -149,7 +149,7 @@ final class CallBinder {
               () ->
                   Terms.coalesce(
                       typing.unify("COALESCE", scope.bindAll(written)).stream()
-                          .map(typing::emptyAsNull)
+                          .map(Typing::withClearNulls)
                           .toList()));
     }
     if (name.equals("merge_action") && written.isEmpty()) {

@@ -49,7 +49,7 @@ final class PredicateBinder {
                     field ->
                         field instanceof Term.Literal
                             ? typing.typed(field)
-                            : typing.emptyAsNull(field))
+                            : Typing.withClearNulls(field))
                 .map(field -> test.negated() ? Terms.not(Terms.isNull(field)) : Terms.isNull(field))
                 .toList());
   }
@@ -89,7 +89,7 @@ final class PredicateBinder {
     Term bareNull = Terms.nullOf(SqlType.UNKNOWN);
     if (left.equals(bareNull) || right.equals(bareNull)) {
       Term tested = typing.typed(left.equals(bareNull) ? right : left);
-      return Terms.not(Terms.isNull(typing.emptyAsNull(tested)));
+      return Terms.not(Terms.isNull(Typing.withClearNulls(tested)));
     }
     List<Term> operands =
         typing.unify("IS DISTINCT FROM", typing.call("=", left, right).arguments());

@@ -225,7 +225,9 @@ final class TableBinder {
     if (source instanceof ScanSource.Files files
         && files.has(ScanSource.Files.Note.NO_VALUES, column)
         && column.type().equals(SqlType.TEXT)) {
-      return Variable.ofText(column.name(), Variable.Hint.NO_VALUES);
+      boolean hasEmptyStrings = files.has(ScanSource.Files.Note.EMPTY_STRINGS, column);
+      return Variable.ofText(
+          column.name(), hasEmptyStrings ? Variable.Hint.EMPTY_STRINGS : Variable.Hint.NO_VALUES);
     }
     return source instanceof ScanSource.Remote remote && remote.enums().containsKey(column.name())
         ? new Variable(column.name(), column.type())

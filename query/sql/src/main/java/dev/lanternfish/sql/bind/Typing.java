@@ -60,7 +60,7 @@ final class Typing {
       return term;
     }
     if (hasNoValues(term) && Category.of(type) != Category.STRING) {
-      return cast(emptyAsNull(term), type, CastContext.EXPLICIT);
+      return cast(call("nullif", term, Terms.text("")), type, CastContext.EXPLICIT);
     }
     if (term instanceof Term.Literal literal && Terms.isUntyped(term)) {
       Expr cast = Casts.coerce(new Expr.Constant(term.type(), literal.value()), type, castContext);
@@ -77,12 +77,22 @@ final class Typing {
 
   /** Whether this is a file's column that is text only for lack of values, and so fits any use. */
   static boolean hasNoValues(Term term) {
-    return Variable.hintOf(term) == Variable.Hint.NO_VALUES;
+    return Variable.hintOf(term) == Variable.Hint.NO_VALUES
+        || Variable.hintOf(term) == Variable.Hint.EMPTY_STRINGS;
   }
 
-  /** Such a column's empty strings are NULL, as in any other type, unless it is used as text. */
-  Term emptyAsNull(Term term) {
-    return hasNoValues(term) ? call("nullif", term, Terms.text("")) : term;
+  /**
+   * For a use that treats NULL apart. Such a column's empty strings are values if it is text and
+   * NULL if it is not, and the files do not say which.
+   */
+  static Term withClearNulls(Term term) {
+    if (Variable.hintOf(term) == Variable.Hint.EMPTY_STRINGS) {
+      throw new SqlException(
+          SqlState.INDETERMINATE_DATATYPE,
+          "column \"%1$s\" has only empty strings, which are NULL unless it is text: give it its type by a cast, such as %1$s::date, or give text_columns => '%1$s'"
+              .formatted(term));
+    }
+    return term;
   }
 
   static boolean isAssignable(Term term, SqlType type) {
@@ -182,7 +192,7 @@ final class Typing {
     Term.Call call =
         new Term.Call(
             signature.name(),
-            ORDERINGS.contains(function) ? given.stream().map(this::emptyAsNull).toList() : given,
+            ORDERINGS.contains(function) ? given.stream().map(Typing::withClearNulls).toList() : given,
             signature.result());
     return signature.isVolatile() ? findings.draws().ofFunction(call) : call;
   }

@@ -94,6 +94,12 @@ class PipelineOrderTest {
             });
   }
 
+  private void startAllThatAreDue() {
+    while (!due().isEmpty()) {
+      node.tick(now);
+    }
+  }
+
   private void nextNight() {
     now = now.plus(Duration.ofDays(1));
   }
@@ -123,8 +129,7 @@ class PipelineOrderTest {
     commit("load");
     commit("enrich");
     assertThat(due()).containsExactly("enrich", "export");
-    node.tick(now);
-    node.tick(now);
+    startAllThatAreDue();
     assertThat(running()).containsExactly("enrich", "export", "load");
   }
 
@@ -144,9 +149,7 @@ class PipelineOrderTest {
     List<String> oldestFirst = new ArrayList<>();
     for (int commits = 0; commits < 200 && !idle.isEmpty(); commits++) {
       nextNight();
-      while (!due().isEmpty()) {
-        node.tick(now);
-      }
+      startAllThatAreDue();
       running().stream().filter(name -> !oldestFirst.contains(name)).forEach(oldestFirst::add);
       oldestFirst.forEach(idle::remove);
       commit(oldestFirst.remove(random.nextInt(Math.min(2, oldestFirst.size()))));

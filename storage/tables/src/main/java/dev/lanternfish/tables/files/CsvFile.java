@@ -259,6 +259,13 @@ final class CsvFile implements TextFile {
         && (padded || !knownNames.contains(names.getLast()))) {
       throw MalformedFile.at(headerLine, "the file is cut off within its header");
     }
+    if (rows == 0
+        && !written.isEmpty()
+        && Collections.disjoint(names, knownNames)
+        && (names.size() == 1 || !knownNames.isEmpty())) {
+      throw MalformedFile.at(
+          headerLine, "its one line is no known header, and may be a server's error");
+    }
     return rows;
   }
 

@@ -108,6 +108,9 @@ public final class FileColumns {
     guessed.add(name);
     if (!guess.hasValues()) {
       notes.put(name, Note.NO_VALUES);
+      if (guess.hasEmptyStrings()) {
+        notes.put(name, Note.EMPTY_STRINGS);
+      }
     }
   }
 

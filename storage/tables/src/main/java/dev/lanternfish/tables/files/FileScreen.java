@@ -1,7 +1,7 @@
 package dev.lanternfish.tables.files;
 
+import java.io.ByteArrayInputStream;
 import static dev.lanternfish.tables.files.TextReading.naming;
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.google.common.base.Throwables;
 import dev.lanternfish.core.CancellationCheck;
@@ -36,11 +36,21 @@ public final class FileScreen {
   private static final Set<SqlState> OF_PARQUET =
       Set.of(SqlState.DATA_CORRUPTED, SqlState.CHARACTER_NOT_IN_REPERTOIRE);
 
-  /** What a failed download leaves is well-formed CSV, but no header begins so. */
-  private static final Pattern MARKUP =
-      Pattern.compile("(?i)\\s*<(!doctype html|html[\\s>]|\\?xml )");
+  /**
+   * What a failed download leaves may be well-formed CSV, but no header begins so. One may have
+   * names in brackets, which a delimiter follows and no tag closes.
+   */
+  private static final Pattern DOCUMENT =
+      Pattern.compile(
+          """
+          \\s*+(?:
+            <[!?] | <html[\\s>]
+            | <(\\w++)[^>]*+>(?!\\h*[,;|\\t])(?:\\s*+<|.*</\\1)
+            | (?:\\[\\s*+)?\\{\\s*+"
+          )""",
+          Pattern.COMMENTS | Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
 
-  private static final int HEAD_BYTES = 64;
+  private static final int HEAD_BYTES = 16 << 10;
 
   private final Locations locations;
   private final ParquetFiles parquet;
@@ -105,10 +115,13 @@ public final class FileScreen {
       ScanSource.Format format, InputStream text, TextOptions options, Set<String> knownNames) {
     try {
       text.mark(HEAD_BYTES);
-      String head = new String(text.readNBytes(HEAD_BYTES), ISO_8859_1);
+      var head = new ByteArrayInputStream(text.readNBytes(HEAD_BYTES));
       text.reset();
-      if (options.flag("header", true) && MARKUP.matcher(head).lookingAt()) {
-        throw MalformedFile.at(1, "this is an HTML or XML document, such as a server's error page");
+      if (format == ScanSource.Format.CSV
+          && options.flag("header", true)
+          && DOCUMENT.matcher(options.decode(head).readAllAsString()).lookingAt()) {
+        throw MalformedFile.at(
+            1, "this is an HTML, XML or JSON document, such as a server's error page");
       }
     } catch (IOException e) {
       throw TextOptions.unreadable(e);

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.files;
 
+import dev.lanternfish.tables.text.StrictUtf8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -90,7 +91,7 @@ final class JsonFile implements TextFile {
       parser =
           options.has("encoding")
               ? MAPPER.createParser(options.decode(input))
-              : MAPPER.createParser(input);
+              : MAPPER.createParser(new StrictUtf8(input));
       envelope = options.has(JsonEnvelope.RECORDS) ? new JsonEnvelope(parser, options) : null;
     } catch (IOException e) {
       throw TextOptions.unreadable(e);

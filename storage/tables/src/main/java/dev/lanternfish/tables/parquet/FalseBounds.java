@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.parquet;
 
+import org.apache.parquet.format.FileMetaData;
 import com.google.common.base.Strings;
 import io.trino.parquet.metadata.BlockMetadata;
 import io.trino.parquet.metadata.ColumnChunkMetadata;
@@ -32,12 +33,13 @@ final class FalseBounds {
                       || misorders(writer, group.columns().get(i)))
           .forEach(columns::add);
     }
-    for (int column : columns) {
-      metadata
-          .getParquetMetadata()
-          .getRow_groups()
-          .forEach(group -> remove(group.getColumns().get(column)));
-    }
+    columns.forEach(column -> removeFrom(metadata.getParquetMetadata(), column));
+  }
+
+  static void removeFrom(FileMetaData metadata, int column) {
+    metadata.getRow_groups().stream()
+        .filter(group -> !group.getColumns().isEmpty())
+        .forEach(group -> remove(group.getColumns().get(column)));
   }
 
   private static <T extends Comparable<T>> boolean isInverted(@Nullable Statistics<T> bounds) {

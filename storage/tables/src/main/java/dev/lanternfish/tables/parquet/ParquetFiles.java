@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.parquet;
 
+import java.io.ByteArrayInputStream;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -233,7 +234,6 @@ public final class ParquetFiles {
   }
 
   private Footer readFooter(ScanSource.File file, Function<ByteRange, Slice> bytes) {
-    ParquetReaderOptions options = StoreDataSource.options().build();
     Location location = locations.resolve(file);
     try (var step = new LargeStep(4)) {
       TailReader tail = new TailReader(bytes, file.bytes());
@@ -246,11 +246,7 @@ public final class ParquetFiles {
       if (largeInUse.getIfPresent(cacheKey(file)) instanceof Footer readMeanwhile) {
         return readMeanwhile;
       }
-      Footer footer =
-          footer(
-              MetadataReader.readFooter(source, options, Optional.empty(), Optional.empty()),
-              checksums,
-              file.uri());
+      Footer footer = footer(metadata(source, tail, file.bytes()), checksums, file.uri());
       if (weight(footer) > CACHED_COLUMN_CHUNKS / 16) {
         largeInUse.put(cacheKey(file), footer);
       }
@@ -264,6 +260,23 @@ public final class ParquetFiles {
       return footer;
     } catch (IOException | RuntimeException e) {
       throw failure(file, e);
+    }
+  }
+
+  private static ParquetMetadata metadata(StoreDataSource source, TailReader tail, long size)
+      throws IOException {
+    ParquetReaderOptions options = StoreDataSource.options().build();
+    try {
+      return MetadataReader.readFooter(source, options, Optional.empty(), Optional.empty());
+    } catch (RuntimeException e) {
+      int length = Math.toIntExact(footerBytes(tail, size));
+      if (e instanceof SqlException || length == 0) {
+        throw e;
+      }
+      byte[] footer = new byte[length];
+      tail.readFully(size - 2 * Integer.BYTES - length, footer, 0, length);
+      return UnknownTypes.leftOutOf(new ByteArrayInputStream(footer), source.getId())
+          .orElseThrow(() -> e);
     }
   }
 

@@ -100,6 +100,7 @@ public final class TypeGuess {
   private boolean hasStrings;
   private boolean hasUnquoted;
   private boolean hasNested;
+  private boolean hasEmptyStrings;
 
   public SqlType type() {
     if (hasNested) {
@@ -122,8 +123,13 @@ public final class TypeGuess {
     return type != null || leadOverText != 0 || hasNested;
   }
 
+  public boolean hasEmptyStrings() {
+    return hasEmptyStrings;
+  }
+
   /** Takes a field of a CSV file, or a folder's name. */
   public void addField(@Nullable String field) {
+    hasEmptyStrings |= "".equals(field);
     if (field != null && !isMissing(field)) {
       vote(FORMATTED_NUMBER.matcher(field).matches() ? SqlType.NUMERIC : ofField(field));
       if (CODE.matcher(field).matches()) {
@@ -138,6 +144,7 @@ public final class TypeGuess {
    */
   public void addJson(JsonNode value) {
     if (value.isTextual()) {
+      hasEmptyStrings |= value.textValue().isEmpty();
       if (!isMissing(value.textValue())) {
         hasStrings = true;
         vote(ofString(value.textValue()));

@@ -1,0 +1,8 @@
+# Z6112. A sound Parquet file with a newer logical type counts as damaged
+Status: fixed
+Found by: an independent tester (a model), from other systems' reported faults
+Test: `QuarantineTest.aParquetColumnOfAnUnknownLogicalTypeIsNoDamage`
+
+One column, which the statement did not read, had a logical type from a later version of the format. The load quarantined the file and committed without its rows.
+
+Trino's converter fails on such a type, and any failure counted as damage. A footer that it refuses is now read once more without those types and their columns' bounds. Sound footers pay nothing for that.
