@@ -131,7 +131,9 @@ public sealed interface ScanSource {
       ABSENT("absent "),
       /** It is new to the table. In a first load, that is so unless every sampled row has it. */
       NEW("new "),
-      /** Releases before 0.6.0 gave it positions in {@code SELECT *}, which the note's value lists. */
+      /**
+       * Releases before 0.6.0 gave it positions in {@code SELECT *}, which the note's value lists.
+       */
       FORMER_PLACES("former places of "),
       /** It is text, though it may hold dates or numbers. */
       UNSURE_TEXT("unsure text "),

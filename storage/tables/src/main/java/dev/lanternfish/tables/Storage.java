@@ -261,7 +261,8 @@ public final class Storage implements Scanner, AutoCloseable {
   public ScanSource files(
       String format, String path, Map<String, String> options, ZoneId zone, Interpretation kept) {
     TextOptions given = new TextOptions(options, zone);
-    for (String option : List.of(Loads.ON_CHANGE, Loads.ON_ERROR, Loads.MAY_DROP_ROWS, Loads.FORMER_PART)) {
+    for (String option :
+        List.of(Loads.ON_CHANGE, Loads.ON_ERROR, Loads.MAY_DROP_ROWS, Loads.FORMER_PART)) {
       if (given.has(option)) {
         throw TextOptions.invalid(option, "needs only_new => true");
       }

@@ -1,7 +1,5 @@
 package dev.lanternfish.tables;
 
-import java.util.Objects;
-import java.util.HashMap;
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
@@ -21,9 +19,11 @@ import dev.lanternfish.tables.spi.WrittenFile;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiFunction;

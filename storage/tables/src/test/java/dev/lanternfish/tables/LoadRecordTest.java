@@ -252,13 +252,14 @@ class LoadRecordTest {
     node.commit(work -> work.recordLoads(T, List.of(choose.apply(work))));
     for (int name = 100_000; name < 133_000; name++) {
       Files.writeString(
-          drop.resolve("f" + name), name == 132_990 ? "{\"note\": \"late\"}" : "{\"id\": 1}");
+          drop.resolve("f" + name),
+          name == 132_990 ? "{\"id\": 2, \"note\": \"late\"}" : "{\"id\": 1}");
     }
     try (Transaction work = node.tables.begin()) {
       ScanSource.Files all = choose.apply(work).source();
       List<ScanSource.File> late =
           all.files().stream().filter(file -> file.uri().endsWith("f132990")).toList();
-      assertThat(node.read(all.withFiles(late))).containsExactly(Arrays.asList(null, "late"));
+      assertThat(node.read(all.withFiles(late))).containsExactly(List.of(2L, "late"));
     }
   }
 
@@ -328,8 +329,8 @@ class LoadRecordTest {
     "id old new, id new, old new",
     "id old, id, old"
   })
-  void aColumnOfAnEarlierReleaseIsNullOnlyIfItIsOptional(
-      String earlier, String header, String read) throws IOException {
+  void aColumnOfAnEarlierReleaseIsNullOnlyIfItIsOptional(String earlier, String header, String read)
+      throws IOException {
     assertFails(
         () -> readAfterUpgrade(earlier, header, read, ""),
         SqlState.BAD_COPY_FILE_FORMAT,
@@ -442,7 +443,9 @@ class LoadRecordTest {
     Function<String, Load> choose =
         sheet -> {
           var options = new TextOptions(Map.of("only_new", "true", "sheet", sheet), ZoneOffset.UTC);
-          return node.storage.loads().choose(new Loads.Call("csv", drop.toString(), options), record);
+          return node.storage
+              .loads()
+              .choose(new Loads.Call("csv", drop.toString(), options), record);
         };
     assertThat(choose.apply("north").recordsNothing()).isTrue();
     assertFails(() -> choose.apply("South"), SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "north");

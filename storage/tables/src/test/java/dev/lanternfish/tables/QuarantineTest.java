@@ -1,13 +1,5 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.plan.ScanSource;
-import org.apache.parquet.format.Util;
-import org.apache.parquet.format.FileMetaData;
-import java.io.ByteArrayInputStream;
-import java.nio.ByteOrder;
-import java.nio.ByteBuffer;
-import java.util.HexFormat;
-import com.google.common.base.Utf8;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
@@ -19,11 +11,13 @@ import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Utf8;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.Catalogs;
@@ -31,9 +25,12 @@ import dev.lanternfish.tables.load.Load;
 import dev.lanternfish.tables.load.LoadRecord;
 import dev.lanternfish.tables.load.Loads;
 import dev.lanternfish.tables.text.TextOptions;
+import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -41,6 +38,7 @@ import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -51,6 +49,8 @@ import java.util.stream.LongStream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipOutputStream;
 import org.apache.commons.compress.compressors.CompressorStreamFactory;
+import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -331,7 +331,8 @@ class QuarantineTest {
             "[{\"error\":1}]\n",
             "Service Unavailable\n");
     for (String page : pages) {
-      for (String start : List.of("", "\r\n".repeat(40), encoding.equals("UTF-8") ? "\uFEFF" : " ")) {
+      for (String start :
+          List.of("", "\r\n".repeat(40), encoding.equals("UTF-8") ? "\uFEFF" : " ")) {
         arrive("page" + (start + page).hashCode(), (start + page).getBytes(encoding));
       }
     }
@@ -364,7 +365,9 @@ class QuarantineTest {
         text[i] = from[random.nextInt(from.length)];
       }
       // Some lie across the end of the parser's buffer.
-      String row = " ".repeat(id % 2 == 0 ? 0 : 7_986 + random.nextInt(4)) + "{\"body\": \"%s\", \"id\": %d}";
+      String row =
+          " ".repeat(id % 2 == 0 ? 0 : 7_986 + random.nextInt(4))
+              + "{\"body\": \"%s\", \"id\": %d}";
       arrive("f" + id, row.formatted(new String(text, ISO_8859_1), id).getBytes(ISO_8859_1));
       if (Utf8.isWellFormed(text)) {
         expected.add(List.of(new String(text, UTF_8), id));
@@ -401,7 +404,9 @@ class QuarantineTest {
             .array());
 
     ScanSource.Files source = choose(node, "parquet", drop, LoadRecord.EMPTY).source();
-    assertThat(source.columns()).extracting(Column::type).containsExactly(SqlType.BIGINT, SqlType.BYTEA);
+    assertThat(source.columns())
+        .extracting(Column::type)
+        .containsExactly(SqlType.BIGINT, SqlType.BYTEA);
     assertThat(node.read(source)).extracting(List::getFirst).containsExactly(1L);
   }
 

@@ -192,7 +192,9 @@ final class Typing {
     Term.Call call =
         new Term.Call(
             signature.name(),
-            ORDERINGS.contains(function) ? given.stream().map(Typing::withClearNulls).toList() : given,
+            ORDERINGS.contains(function)
+                ? given.stream().map(Typing::withClearNulls).toList()
+                : given,
             signature.result());
     return signature.isVolatile() ? findings.draws().ofFunction(call) : call;
   }

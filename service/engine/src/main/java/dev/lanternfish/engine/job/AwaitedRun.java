@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.CatalogView;
@@ -10,6 +9,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.CatalogView;
@@ -33,6 +32,7 @@ import java.time.InstantSource;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
@@ -283,7 +283,8 @@ public final class JobCommands {
         commitAndGet(
             name,
             catalog -> {
-              leavesRun.set(catalog.get(JobEntry.KEYSPACE, name).map(JobEntry::failure).isPresent());
+              leavesRun.set(
+                  catalog.get(JobEntry.KEYSPACE, name).map(JobEntry::failure).isPresent());
               return (!leavesRun.get() || ScheduleCommands.isRunOutdated(catalog, name))
                   && ScheduleCommands.resume(catalog, name, principal);
             });

@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import java.util.HashSet;
-import java.util.Set;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.ArrayListMultimap;
@@ -13,16 +11,18 @@ import dev.lanternfish.catalog.CatalogView;
 import java.time.Instant;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * The graph that AFTER makes of the schedules in one catalog, and which of its steps are due. No
- * commit sends a signal: all follows from each schedule's latest run and from what each start has noted, so a crash loses nothing. See
- * journal/pipelines.md.
+ * commit sends a signal: all follows from each schedule's latest run and from what each start has
+ * noted, so a crash loses nothing. See journal/pipelines.md.
  */
 final class Pipeline {
   private final CatalogView catalog;

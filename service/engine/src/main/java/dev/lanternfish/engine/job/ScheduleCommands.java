@@ -146,7 +146,10 @@ final class ScheduleCommands {
     return schedule.isPresent();
   }
 
-  /** A part of RESUME JOB and RUN JOB. Returns whether the name is that of a schedule that was paused. */
+  /**
+   * A part of RESUME JOB and RUN JOB. Returns whether the name is that of a schedule that was
+   * paused.
+   */
   @CanIgnoreReturnValue
   static boolean resume(CatalogView catalog, String name, Principal principal) {
     Optional<Schedule> paused = owned(catalog, name, principal).filter(Schedule::isPaused);

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.job;
 
-import org.jspecify.annotations.Nullable;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.engine.batch.BatchOrder;
@@ -13,6 +12,7 @@ import java.time.InstantSource;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The next run of a schedule, which has been checked on a snapshot and can now be started. */
 final class ScheduledRun {

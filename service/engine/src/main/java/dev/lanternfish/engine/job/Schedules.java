@@ -1,22 +1,22 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.store.catalog.CatalogSnapshot;
-import dev.lanternfish.core.SqlState;
-import dev.lanternfish.core.SqlException;
-import java.util.Map;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.cache.CacheLoader;
 import com.google.common.cache.LoadingCache;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Principal;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.query.StatementScope;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -39,7 +39,9 @@ public final class Schedules {
 
   private static final Duration TICK_INTERVAL = Duration.ofSeconds(1);
 
-  /** A start is tried again for this long if a bucket or a disk fails it, and is then a failed run. */
+  /**
+   * A start is tried again for this long if a bucket or a disk fails it, and is then a failed run.
+   */
   private static final Duration PATIENCE = Duration.ofSeconds(30);
 
   private static final int STARTS_PER_USER = 4;

@@ -1,9 +1,9 @@
 package dev.lanternfish.engine.job;
 
-import com.google.common.collect.Sets;
 import static java.util.Objects.requireNonNullElse;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.google.common.collect.Sets;
 import dev.lanternfish.catalog.CatalogView;
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
 package dev.lanternfish.engine.query;
 
-import java.util.Objects;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.SchemaEntry;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**

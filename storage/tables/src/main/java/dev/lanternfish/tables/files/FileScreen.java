@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.files;
 
-import java.io.ByteArrayInputStream;
 import static dev.lanternfish.tables.files.TextReading.naming;
 
 import com.google.common.base.Throwables;
@@ -22,6 +21,7 @@ import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.unpack.Unpacking;
 import io.trino.spi.connector.SourcePage;
 import java.io.BufferedInputStream;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Iterator;

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.files;
 
-import dev.lanternfish.tables.text.StrictUtf8;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -28,6 +27,7 @@ import dev.lanternfish.tables.text.Line;
 import dev.lanternfish.tables.text.Lines;
 import dev.lanternfish.tables.text.Loss;
 import dev.lanternfish.tables.text.MalformedFile;
+import dev.lanternfish.tables.text.StrictUtf8;
 import dev.lanternfish.tables.text.TextOptions;
 import dev.lanternfish.tables.text.TypeGuess;
 import java.io.FilterInputStream;

@@ -13,11 +13,7 @@ import dev.lanternfish.core.type.SqlType;
  */
 @JsonIgnoreProperties("inherited") // Stored by 0.6.0.
 public record KnownColumn(
-    String name,
-    String written,
-    SqlType guessed,
-    SqlType declared,
-    boolean inPath) {
+    String name, String written, SqlType guessed, SqlType declared, boolean inPath) {
   /** A column that no load has seen. */
   public static KnownColumn named(String name) {
     return new KnownColumn(name, name, SqlType.UNKNOWN, SqlType.UNKNOWN, false);

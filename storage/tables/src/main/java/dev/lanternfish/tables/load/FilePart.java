@@ -1,12 +1,12 @@
 package dev.lanternfish.tables.load;
 
-import java.util.Collection;
-import java.util.List;
-import java.util.Optional;
 import com.fasterxml.jackson.core.JsonPointer;
 import dev.lanternfish.plan.ScanSource;
+import java.util.Collection;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** Names the array or the sheet of a file that a call reads, however its option is spelled. */

@@ -1,10 +1,10 @@
 package dev.lanternfish.tables.load;
 
-import com.google.common.base.Splitter;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.core.JsonPointer;
+import com.google.common.base.Splitter;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.tables.files.KnownColumn;

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables.load;
 
-import java.util.Optional;
 import static java.util.stream.Collectors.toSet;
 
 import com.github.benmanes.caffeine.cache.Cache;
@@ -19,6 +18,7 @@ import dev.lanternfish.tables.text.TextOptions;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -184,19 +184,19 @@ class LaterLoadsTest {
   }
 
   @Test
-  void aHeaderMayLackAColumnBesideANewOneOnlyIfThatIsDeclared() throws Exception {
-    List<String> files = List.of("id,body~1,a", "id~2");
-    for (String content : files) {
-      arrive("f" + files.indexOf(content), content);
-      sql.run(load("*", "csv", ""));
-    }
+  void aHeaderMayLackAColumnOnlyIfThatIsDeclared() throws Exception {
+    arrive("f0", "id,body~1,a");
+    sql.run(load("*", "csv", ""));
+    arrive("f1", "id~2");
+    assertFails(sql, load("*", "csv", ""), "22P04");
+    sql.run(load("*", "csv", ", optional_columns => 'body'"));
     arrive("f2", "id,due~3,2026-01-02");
     assertFails(sql, load("*", "csv", ""), "22P04");
     sql.run(load("*", "csv", ", optional_columns => 'body'"));
     arrive("g", "id,amount~4,1.5");
     sql.run(load("*", "csv", ", union_by_name => true"));
     arrive("h", "amount,id~2.5,5");
-    sql.run(load("*", "csv", ""));
+    sql.run(load("*", "csv", ", optional_columns => 'body, due'"));
     assertThat(stored("concat(body, due, amount)")).isEqualTo("a  2026-01-02 1.5 2.5");
   }
 
@@ -216,7 +216,9 @@ class LaterLoadsTest {
     for (String content : List.of("{'id': 1, 'body': 'a'}", "{'body': '2'}")) {
       for (char brand = 'a'; brand < 'a' + 18; brand++) {
         arrive(brand + "/" + content.length(), content);
-        sql.run("INSERT INTO t SELECT * FROM " + call("json", String.valueOf(brand), ""));
+        sql.run(
+            "INSERT INTO t SELECT * FROM "
+                + call("json", String.valueOf(brand), ", optional_columns => 'id'"));
       }
     }
     assertThat(sql.rows("SELECT count(id), count(body) FROM t"))
@@ -250,7 +252,8 @@ class LaterLoadsTest {
     arrive("b10/a", "{'id': 1, 'body': 'a'}");
     arrive("b11/a", "{'body': 'b'}");
     arrive("b12/a", "{'due': '2026-01-02', 'id': 3}");
-    loadFolders("b10", "b11");
+    loadFolders("b10");
+    sql.run("INSERT INTO t SELECT * FROM " + call("json", "b11", ", optional_columns => 'id'"));
     sql.run("INSERT INTO t SELECT * FROM " + call("json", "b12", ", optional_columns => 'body'"));
     assertThat(stored("concat(id, ':', body, ':', due)")).isEqualTo("1:a: 3::2026-01-02 :b:");
   }
@@ -651,7 +654,9 @@ class LaterLoadsTest {
   void anyDivisionIntoLoadsEqualsOneRead(int seed) throws Exception {
     Random random = new Random(seed);
     String format = seed % 2 == 0 ? "csv" : "json";
-    String options = ", filename => true, date_order => 'dmy', sample_rows => " + seed;
+    String options =
+        ", optional_columns => 'body, due, amount', filename => true, date_order => 'dmy', sample_rows => "
+            + seed;
     String united = options + ", union_by_name => true";
     arrive("day=0/first", file(format, 1, random, true));
     for (int id = 2; id <= 24; id++) {

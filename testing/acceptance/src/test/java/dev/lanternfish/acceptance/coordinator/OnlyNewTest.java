@@ -108,7 +108,9 @@ class OnlyNewTest {
     arrive(1);
     sql.run(load("INSERT INTO t SELECT * FROM @"));
     arrive(2, "{\"closed\": \"2026-01-02\", \"id\": 2}");
-    sql.run(load("INSERT INTO t SELECT * FROM @"));
+    sql.run(
+        load("INSERT INTO t SELECT * FROM @")
+            .replace("only_new", "optional_columns => 'body', only_new"));
     assertThat(sql.rows("SELECT * FROM t WHERE id = 2"))
         .containsExactly(Arrays.asList("2", null, "2026-01-02", drop + "/2.jsonl"));
   }
@@ -151,7 +153,9 @@ class OnlyNewTest {
   @Test
   void textColumnsOverridesAnEarlierTypeAndMayNameAnAbsentKey() throws Exception {
     String statement = load("INSERT INTO t SELECT id, body FROM @ RETURNING body");
-    String asText = statement.replace("only_new", "text_columns => 'body', only_new");
+    String asText =
+        statement.replace(
+            "only_new", "text_columns => 'body', optional_columns => 'body', only_new");
     arrive(1, "{\"id\": 1, \"body\": [1]}");
     sql.run(statement);
     arrive(2, "{\"id\": 2}");
@@ -257,7 +261,7 @@ class OnlyNewTest {
     assertFails(sql, statement, "54000").hasMessageContaining("option records");
     sql.run(unwrapping);
     Files.delete(drop.resolve("1.jsonl"));
-    arrive(2, "{\"id\": 0, \"tickets\": [{\"id\": 2}]}");
+    arrive(2, "{\"id\": 0, \"tickets\": [{\"id\": 2, \"body\": \"b\"}]}");
     assertFails(sql, statement, "22P04").hasMessageContaining("option records");
     sql.run(unwrapping);
     assertThat(ids("t")).isEqualTo("1 2");

@@ -1,9 +1,5 @@
 package dev.lanternfish.acceptance.job;
 
-import java.util.Collections;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Random;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -16,8 +12,12 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;

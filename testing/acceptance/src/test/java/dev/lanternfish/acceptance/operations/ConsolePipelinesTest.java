@@ -1,6 +1,5 @@
 package dev.lanternfish.acceptance.operations;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.cli.demo.Sql;
@@ -10,6 +9,7 @@ import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.time.YearMonth;
 import java.time.ZoneOffset;
+import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
