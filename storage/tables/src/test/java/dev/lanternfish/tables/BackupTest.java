@@ -406,9 +406,6 @@ class BackupTest {
   void verifyNamesEachDamagedOrMissingFileOfABackupAndRestoreRefusesIt() {
     Backup.run(store, backup, LAYOUT);
     for (ObjectStore.Listed file : backup.list("")) {
-      if (file.key().equals("backup/source.json")) {
-        continue;
-      }
       byte[] sound = backup.get(file.key()).orElseThrow();
       byte[] damaged = sound.clone();
       damaged[damaged.length / 2] ^= 1;
@@ -417,7 +414,9 @@ class BackupTest {
           .singleElement()
           .asString()
           .contains(file.key());
-      assertThatThrownBy(() -> restore(backup, "restored")).hasMessageContaining(file.key());
+      if (!file.key().equals("backup/source.json")) {
+        assertThatThrownBy(() -> restore(backup, "restored")).hasMessageContaining(file.key());
+      }
       backup.delete(file.key());
       assertThat(Verification.of(backup, LAYOUT).problems()).hasSize(1);
       backup.replace(file.key(), sound);

@@ -1,5 +1,10 @@
 package dev.lanternfish.acceptance.store;
 
+import java.lang.reflect.InvocationTargetException;
+import com.google.common.io.MoreFiles;
+import java.io.IOException;
+import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.Edit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -175,6 +180,83 @@ class BackupFaultsTest {
     } else {
       assertThat(keys(backedUp(backup), "answers/")).hasSize(1);
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 3})
+  void answersThatWereCopiedBackAndLostAgainStayInTheBackup(int seed) {
+    random.setSeed(seed * 7919L);
+    var answers = new SyntheticAnswers(store);
+    List<String> copies = keys(backedUp(backup), "answers/");
+    answers.compactAll();
+    String run = keys(store, "answers/v2/").getLast();
+    byte[] sound = harm(store, run, Harm.values()[seed % 3]);
+    answers.addRuns(20_000);
+    assertThatThrownBy(() -> backedUp(backup)).hasMessageContaining("has lost");
+
+    for (int round = random.nextInt(1, 3); round > 0; round--) {
+      copies.forEach(key -> store.put(key, backup.get(key).orElseThrow()));
+      backedUp(backup);
+      copies.forEach(store::delete);
+      assertThatThrownBy(() -> backedUp(backup)).hasMessageContaining("has lost");
+      assertThat(keys(backup, "answers/")).containsAll(copies);
+    }
+
+    store.replace(run, sound);
+    assertThat(keys(backedUp(backup), "answers/")).contains(run).doesNotContainAnyElementsOf(copies);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aBackupHasItsModelsAnswersWheneverALaterCommitErasesThem(
+      boolean incremental, @TempDir Path directory) throws IOException {
+    List<String> answers = keys(store, "answers/v1/");
+    if (incremental) {
+      Backup.run(copy(ORIGINAL, new DirectoryStore(directory)), backup, StoreLayout.CURRENT);
+    }
+    var untilErasure = new AtomicInteger(-1);
+    for (int request = 0; untilErasure.get() < 0; request += random.nextInt(1, 16)) {
+      MoreFiles.deleteDirectoryContents(directory);
+      ObjectStore live = copy(ORIGINAL, new DirectoryStore(directory));
+      ObjectStore place = copy(backup, new InMemoryStore());
+      untilErasure.set(request);
+      long before = new Catalog(live).snapshot().version();
+      ObjectStore seen =
+          Reflection.newProxy(
+              ObjectStore.class,
+              (_, method, arguments) -> {
+                if (untilErasure.getAndDecrement() == 0) {
+                  clearModelCache(live);
+                }
+                try {
+                  return method.invoke(live, arguments);
+                } catch (InvocationTargetException e) {
+                  throw e.getCause();
+                }
+              });
+
+      long version = Backup.run(seen, place, StoreLayout.CURRENT).version();
+
+      if (version == before) {
+        assertThat(keys(place, "answers/")).as("at request %d", request).containsAll(answers);
+      }
+      assertThat(problems(place)).as("at request %d", request).isEmpty();
+    }
+  }
+
+  private static void clearModelCache(ObjectStore store) {
+    Edit clear =
+        catalog ->
+            catalog
+                .list(Keyspace.MODELS)
+                .forEach(
+                    model ->
+                        catalog.put(
+                            Keyspace.MODELS,
+                            model.name(),
+                            model.withCacheGeneration(model.cacheGeneration() + 1)));
+    new Catalog(store).commit(clear::changeOf);
+    keys(store, "answers/").forEach(store::delete);
   }
 
   @Test

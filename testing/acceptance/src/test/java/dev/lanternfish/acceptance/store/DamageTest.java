@@ -237,7 +237,8 @@ class DamageTest {
 
     cluster.nodes().up();
     try (Sql sql = cluster.connect()) {
-      assertThatThrownBy(() -> sql.run(ASK)).hasMessageContaining("CLEAR MODEL CACHE");
+      assertThatThrownBy(() -> sql.run(ASK))
+          .hasMessageContainingAll("CLEAR MODEL CACHE", "delete every .manifest");
       sql.run("CLEAR MODEL CACHE");
       assertThat(sql.rows(ASK)).hasSameSizeAs(answers);
     }
