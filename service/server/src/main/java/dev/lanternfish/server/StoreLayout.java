@@ -1,5 +1,6 @@
 package dev.lanternfish.server;
 
+import com.google.common.collect.Sets;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
@@ -54,15 +55,23 @@ public final class StoreLayout implements BackupLayout {
    */
   @Override
   public Predicate<String> knownTo(CatalogSnapshot catalog) {
-    Set<String> namespaces =
-        Erasures.namespacesInUse(new CatalogView(catalog))
-            .map(namespace -> CacheNamespace.hex(namespace.id()))
-            .collect(toSet());
+    Set<String> namespaces = namespacesOf(catalog);
     Set<String> history = namedBy(catalog);
     return key ->
         !isOurs(key)
             || history.contains(key)
             || Splitter.on('/').splitToStream(key).anyMatch(namespaces::contains);
+  }
+
+  @Override
+  public boolean retires(CatalogSnapshot later, CatalogSnapshot earlier) {
+    return !namespacesOf(later).containsAll(namespacesOf(earlier));
+  }
+
+  private static Set<String> namespacesOf(CatalogSnapshot catalog) {
+    return Erasures.namespacesInUse(new CatalogView(catalog))
+        .map(namespace -> CacheNamespace.hex(namespace.id()))
+        .collect(toSet());
   }
 
   @Override
@@ -101,21 +110,19 @@ public final class StoreLayout implements BackupLayout {
 
   /** Only answers go while the catalog still knows them. */
   @Override
-  public Set<String> unaccountedFor(ObjectStore store, Turnover turnover) {
+  public Set<String> unaccountedFor(Turnover turnover) {
     var answers =
         new Succession(
-            store,
             turnover.backup(),
             Erasures.lifetimes(
                 new CatalogView(turnover.catalog()),
                 // Older releases deleted an answer by the expiry that it was written with.
                 model -> !turnover.upgraded() || model.lifetime() != null),
             turnover.earlier(),
-            turnover.sound(),
-            turnover.damaged());
-    return turnover.gone().stream()
-        .filter(key -> !key.startsWith(ANSWERS) || !answers.accountsFor(key))
-        .collect(toSet());
+            turnover.sound());
+    return Sets.union(
+        Sets.filter(turnover.gone(), key -> !key.startsWith(ANSWERS)),
+        answers.unaccountedFor(turnover.gone()));
   }
 
   @Override

@@ -355,7 +355,7 @@ class BackupTest {
       }
 
       @Override
-      public Set<String> unaccountedFor(ObjectStore place, BackupLayout.Turnover turnover) {
+      public Set<String> unaccountedFor(BackupLayout.Turnover turnover) {
         return turnover.gone();
       }
     };
@@ -468,7 +468,7 @@ class BackupTest {
           }
 
           @Override
-          public Set<String> unaccountedFor(ObjectStore place, BackupLayout.Turnover turnover) {
+          public Set<String> unaccountedFor(BackupLayout.Turnover turnover) {
             return turnover.gone();
           }
         };

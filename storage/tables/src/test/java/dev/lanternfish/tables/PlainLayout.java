@@ -27,6 +27,11 @@ class PlainLayout implements BackupLayout {
   }
 
   @Override
+  public boolean retires(CatalogSnapshot later, CatalogSnapshot earlier) {
+    return false;
+  }
+
+  @Override
   public Set<String> namedBy(CatalogSnapshot catalog) {
     return Set.of();
   }
@@ -50,7 +55,7 @@ class PlainLayout implements BackupLayout {
   public void check(ObjectStore store, ObjectStore.Listed file) {}
 
   @Override
-  public Set<String> unaccountedFor(ObjectStore store, BackupLayout.Turnover turnover) {
+  public Set<String> unaccountedFor(BackupLayout.Turnover turnover) {
     return Set.of();
   }
 

@@ -51,6 +51,10 @@ final class Compactor {
 
   private static final int NEGLECTED_SEGMENTS = 128;
 
+  /** A virtual thread that computes for so long would hold up those that read for look-ups. */
+  private static final Executor OWN_THREAD =
+      work -> Thread.ofPlatform().name("answers-merge").daemon().start(work);
+
   /** The call fails sooner if its worker is lost. The reply has the inputs that are unreadable. */
   private static final Method<Order, String[]> MERGE =
       new Method<>("answers.merge", Order.class, String[].class, Duration.ofHours(1));
@@ -95,11 +99,9 @@ final class Compactor {
     this.manifests = manifests;
     this.retirements = retirements;
     this.scratch = scratch;
-    // A virtual thread that computes for so long would hold up those that read for look-ups.
-    Executor ownThread = Thread.ofPlatform().name("answers-merge").daemon()::start;
     node.rpc()
         .handle(
-            MERGE, (_, order) -> CompletableFuture.supplyAsync(() -> carryOut(order), ownThread));
+            MERGE, (_, order) -> CompletableFuture.supplyAsync(() -> carryOut(order), OWN_THREAD));
   }
 
   /** Does what is due for each manifest that is written here. One thread calls it. */
@@ -143,6 +145,37 @@ final class Compactor {
           .ifPresent(manifest -> handOut(namespace, writer, manifest));
     }
     writer.deleteWhatIsDue();
+    List<String> strays = writer.takeStrays();
+    if (!strays.isEmpty()) {
+      var _ = CompletableFuture.runAsync(() -> settle(namespace, strays, writer.versions), OWN_THREAD)
+          .exceptionally(
+              failure -> {
+                LOG.debug("removed files of answers stay until the next sweep", failure);
+                return null;
+              });
+    }
+  }
+
+  /** Deletes {@link Strays}, once the answers that only they have are in a run of the manifest. */
+  void settle(long namespace, List<String> keys, ManifestVersions versions) {
+    Manifest manifest = versions.read();
+    Strays strays = Strays.among(keys, store, manifest, scratch);
+    if (!strays.needed().isEmpty()) {
+      AnswerLifetime lifetime = Lifetimes.fetch(node).map(all -> all.of(namespace)).orElse(null);
+      long now = Math.min(System.currentTimeMillis(), versions.lastWritten().toEpochMilli());
+      RunMerge merge = newMerge(namespace, strays.needed(), lifetime, now);
+      retirements.write(
+          namespace,
+          () -> {
+            // As an addition, so that owners do not take it for segments that they have indexed.
+            Change runs = merge.run(manifest.removals(), scratch);
+            var added = new Change(runs.added(), List.of(), runs.since());
+            if (manifests.enter(namespace, added, false).accepted()) {
+              versions.delete(AnswerFile.keys(strays.needed()), manifest.version());
+            }
+          });
+    }
+    versions.delete(AnswerFile.keys(strays.spare()), manifest.version());
   }
 
   private void handOut(long namespace, ManifestWriter writer, Manifest manifest) {
@@ -242,19 +275,23 @@ final class Compactor {
       long since,
       @Nullable AnswerLifetime lifetime,
       long nowMillis) {
-    var merge =
-        new RunMerge(
-            store,
-            namespace,
-            inputs,
-            nowMillis,
-            lifetime,
-            () -> closed || retirements.isRetired(namespace));
+    RunMerge merge = newMerge(namespace, inputs, lifetime, nowMillis);
     retirements.write(
         namespace,
         () -> {
           var _ = manifests.enter(namespace, merge.run(since, scratch), false);
         });
+  }
+
+  private RunMerge newMerge(
+      long namespace, List<AnswerFile> inputs, @Nullable AnswerLifetime lifetime, long nowMillis) {
+    return new RunMerge(
+        store,
+        namespace,
+        inputs,
+        nowMillis,
+        lifetime,
+        () -> closed || retirements.isRetired(namespace));
   }
 
   /** Rewrites this worker's share of the runs, of any namespace, that have expired answers. */

@@ -76,6 +76,7 @@ final class ManifestWriter {
   private final Retirements retirements;
   private final Semaphore hurried = new Semaphore(0);
   private final Queue<Removed> toDelete = new ConcurrentLinkedQueue<>();
+  private final Queue<Removed> strays = new ConcurrentLinkedQueue<>();
   private final Object sweeping = new Object();
 
   private List<Waiting> waiting = new ArrayList<>();
@@ -260,7 +261,11 @@ final class ManifestWriter {
 
   private Manifest sweep() {
     ManifestVersions.Sweep sweep = versions.sweep();
-    deleteLater(sweep.leftOver(), sweep.manifest());
+    Set<String> own = toDelete.stream().flatMap(each -> each.keys().stream()).collect(toSet());
+    List<String> others = sweep.leftOver().stream().filter(key -> !own.contains(key)).toList();
+    if (!others.isEmpty()) {
+      strays.add(new Removed(others, sweep.manifest().version(), System.nanoTime()));
+    }
     Set<String> missing =
         sweep.missing().stream().filter(key -> store.stat(key).isEmpty()).collect(toSet());
     for (String key : Sets.difference(missing, reportedMissing)) {
@@ -268,6 +273,14 @@ final class ManifestWriter {
     }
     reportedMissing = missing;
     return sweep.manifest();
+  }
+
+  /** The keys of some {@link Strays} whose grace has passed. The next sweep finds what is left. */
+  List<String> takeStrays() {
+    return strays.peek() instanceof Removed first
+            && System.nanoTime() - first.atNanos() > GRACE.toNanos()
+        ? strays.remove().keys()
+        : List.of();
   }
 
   /** Deletes the files whose grace has passed, and the old versions. One thread calls it. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.answers;
 
+import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 
@@ -7,12 +8,14 @@ import dev.lanternfish.core.SqlState;
 final class MissingRun extends SqlException {
   final String key;
 
-  MissingRun(String key, String uri) {
+  MissingRun(ObjectStore store, String key) {
     super(
         SqlState.UNDEFINED_FILE,
-        ("cannot read stored answers: file \"%s\" does not exist; restore the file, or buy the answers"
-                + " again with CLEAR MODEL CACHE (if they are a materialized view's, drop the view first)")
-            .formatted(uri));
+        ("cannot read stored answers: file \"%s\" does not exist; restore the file, or delete every"
+                + " .manifest in \"%s\" to go on with the files that are there, or buy all answers again"
+                + " with CLEAR MODEL CACHE (if they are a materialized view's, drop the view first)")
+            .formatted(
+                store.uri(key), store.uri(CacheNamespace.runPrefix(CacheNamespace.ofFile(key)))));
     this.key = key;
   }
 }

@@ -307,7 +307,7 @@ final class RunReader implements AutoCloseable {
       return read.get();
     } catch (StoreException e) {
       throw e.state() == SqlState.UNDEFINED_FILE
-          ? new MissingRun(file.key(), store.uri(file.key()))
+          ? new MissingRun(store, file.key())
           : e;
     }
   }

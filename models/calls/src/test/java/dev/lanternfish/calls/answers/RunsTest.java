@@ -319,6 +319,48 @@ class RunsTest {
         .hasMessageContaining(run);
   }
 
+  @ParameterizedTest
+  @CsvSource({"sound", "missing", "flipped", "cut"})
+  void aRemovedFileThatIsCopiedBackGoesOnlyOnceARunHasItsAnswers(String firstRun) {
+    List<Entry> entries = upload(samples.entries(20, 9));
+    String segment = files().getFirst().key();
+    byte[] copy = store.get(segment).orElseThrow();
+    compactAll(NOW);
+    String run = files().getFirst().key();
+    byte[] bytes = store.get(run).orElseThrow();
+    List<Entry> later = upload(samples.entries(8000, 9));
+    compact(AnswerFile.list(store, CacheNamespace.ROOT), NOW);
+    switch (firstRun) {
+      case "missing" -> store.delete(run);
+      case "cut" -> store.replace(run, Arrays.copyOf(bytes, bytes.length / 4));
+      case "flipped" -> {
+        bytes[100] ^= 1;
+        store.replace(run, bytes);
+      }
+      default -> {}
+    }
+    store.put(segment, copy);
+    List<AnswerFile> before = named();
+
+    var versions = new ManifestVersions(store, NAMESPACE);
+    try (var worker = new Worker(folder.resolve("worker"), store, 1 << 30)) {
+      ((DiskAnswers) worker.answers.disk)
+          .upkeep.compactor.settle(NAMESPACE, versions.sweep().leftOver(), versions);
+    }
+
+    assertThat(store.stat(segment)).isEmpty();
+    if (firstRun.equals("sound")) {
+      assertThat(named()).isEqualTo(before);
+    } else {
+      store.delete(run);
+      manifests.deleteManifest();
+    }
+    try (RunCache cache = cache(0)) {
+      assertThat(found(cache.of(NAMESPACE), entries)).isEqualTo(entries);
+      assertThat(found(cache.of(NAMESPACE), later)).isEqualTo(later);
+    }
+  }
+
   @Test
   void aRunThatIsMergedAwayDuringAReadIsNotMissing() {
     List<Entry> entries = upload(samples.entries(10, 9));

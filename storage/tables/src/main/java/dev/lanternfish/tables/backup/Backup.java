@@ -1,5 +1,8 @@
 package dev.lanternfish.tables.backup;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.TreeSet;
+import java.util.Collections;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
@@ -21,10 +24,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -34,8 +35,9 @@ import java.util.stream.Collectors;
  * version's files are kept for a day after they are replaced.
  */
 public final class Backup {
-  private static final String CLAIM = "backup/source.json";
+  static final String CLAIM = "backup/source.json";
   private static final int MAX_LISTINGS = 20;
+  private static final int MAX_ATTEMPTS = 20;
 
   /**
    * @param held the files that the backup now has
@@ -44,14 +46,24 @@ public final class Backup {
    */
   public record Outcome(long version, Totals held, Totals copied, List<String> warnings) {}
 
+  /**
+   * What a run's attempts hand on, so that each is shorter than the last.
+   *
+   * @param checked the copies that were made or found sound
+   * @param copied the keys of those that were made
+   * @param suspected the keys that seemed to be lost
+   */
+  private record Progress(
+      Map<Source.File, Inventory.File> checked, Set<String> copied, Set<String> suspected) {}
+
   private final Source source;
+  private final Progress progress;
   private final ObjectStore target;
   private final BackupLayout layout;
   private final Map<String, Inventory.File> previous = new HashMap<>();
   private final Set<String> previousVersions = new HashSet<>();
   private final Map<String, Long> present = new HashMap<>();
   private final Map<String, Inventory.File> held = new TreeMap<>();
-  private final Queue<Inventory.File> copied = new ConcurrentLinkedQueue<>();
 
   private final Map<String, SqlException> flaws = new ConcurrentSkipListMap<>();
 
@@ -61,21 +73,33 @@ public final class Backup {
   /** Whether the last backup is of a store of an older format. */
   private boolean upgraded;
 
-  private Backup(Source source, ObjectStore target, BackupLayout layout) {
+  private Backup(Source source, ObjectStore target, BackupLayout layout, Progress progress) {
     this.source = source;
+    this.progress = progress;
     this.target = target;
     this.layout = layout;
   }
 
   /** The backup that was there stays whole until this one is. */
   public static Outcome run(ObjectStore store, ObjectStore target, BackupLayout layout) {
-    Instant taken = Instant.now();
-    Source source = new Source(store, layout, Source::fail);
-    TargetClaim.make(CLAIM, store, null, target);
-    return new Backup(source, target, layout).run(taken);
+    var progress =
+        new Progress(new ConcurrentHashMap<>(), ConcurrentHashMap.newKeySet(), new HashSet<>());
+    for (int attempt = 0; attempt < MAX_ATTEMPTS; attempt++) {
+      Instant taken = Instant.now();
+      Source source = new Source(store, layout, Source::fail);
+      TargetClaim.make(CLAIM, store, null, target);
+      Optional<Outcome> outcome = new Backup(source, target, layout, progress).attempt(taken);
+      if (outcome.isPresent()) {
+        return outcome.get();
+      }
+    }
+    throw new SqlException(
+        SqlState.SERIALIZATION_FAILURE,
+        "stored answers are erased faster than they are copied: run the backup again");
   }
 
-  private Outcome run(Instant taken) {
+  /** Empty if it must begin again from the newest version. */
+  private Optional<Outcome> attempt(Instant taken) {
     long number = Inventory.lastNumber(target) + 1;
     restorable().ifPresent(this::carryOn);
     // Other programs may share the place, and only what is noted here is ever deleted.
@@ -92,7 +116,15 @@ public final class Backup {
     source.forEachPinned(version -> versions.put(version.version(), addVersion(version)));
     addAll(tableFiles);
     addOtherFiles();
-    requireNothingLost();
+    Set<String> lost = lostCopies();
+    // A merge during the copy can look like a loss, so one stands only if it shows twice.
+    if (isOvertaken() || (!lost.isEmpty() && Collections.disjoint(lost, progress.suspected()))) {
+      progress.suspected().addAll(lost);
+      return Optional.empty();
+    }
+    if (!lost.isEmpty()) {
+      throw loss(lost);
+    }
     Problems warnings = new Problems();
     flaws.values().forEach(warnings);
     source.checkNamedFiles(held.keySet(), warnings);
@@ -107,8 +139,21 @@ public final class Backup {
     delete(
         Sets.difference(
             present.keySet(), Sets.union(held.keySet(), Set.copyOf(versions.values()))));
-    return new Outcome(
-        source.catalog().version(), Totals.of(files), Totals.of(copied), warnings.lines());
+    List<Inventory.File> copied =
+        files.stream().filter(file -> progress.copied().contains(file.key())).toList();
+    return Optional.of(
+        new Outcome(
+            source.catalog().version(), Totals.of(files), Totals.of(copied), warnings.lines()));
+  }
+
+  /**
+   * Whether a later commit may have had files erased that this version needs, before they were
+   * copied. The cluster erases only what a commit has given up.
+   */
+  private boolean isOvertaken() {
+    CatalogSnapshot newest = source.newestCatalog();
+    Set<String> uncopied = Sets.difference(layout.namedBy(source.catalog()), held.keySet());
+    return layout.retires(newest, source.catalog()) || !layout.namedBy(newest).containsAll(uncopied);
   }
 
   private String addVersion(CatalogSnapshot version) {
@@ -125,44 +170,35 @@ public final class Backup {
 
   /**
    * A file that the store has lost can be put back only while the last backup has it. So a sound
-   * copy goes only once its content is known to have been merged, erased or outlived.
+   * copy goes only once its content is in another, or this version does not need it.
    */
-  private void requireNothingLost() {
-    Set<String> gone =
+  private Set<String> lostCopies() {
+    List<String> candidates =
         Sets.difference(previous.keySet(), held.keySet()).stream()
             .filter(this::isIrreplaceable)
             .filter(wasKnown.and(layout.knownTo(source.catalog())))
-            .collect(Collectors.toSet());
-    Set<String> earlier = new HashSet<>(previous.keySet());
-    Sets.filter(previous.keySet(), layout::isListing)
-        .forEach(listing -> earlier.addAll(layout.listedIn(target, listing)));
-    Set<String> sound = Sets.difference(held.keySet(), flaws.keySet());
-    Set<String> doubtful =
-        layout.unaccountedFor(
-            source.store(),
-            new BackupLayout.Turnover(
-                target, source.catalog(), upgraded, gone, earlier, sound, flaws.keySet()));
-    if (doubtful.isEmpty()) {
-      return;
-    }
-    List<String> lost =
-        doubtful.stream()
-            // The others were erased during this run.
-            .filter(layout.knownTo(source.newestCatalog()))
-            .filter(key -> soundCopy(key).isPresent())
-            .sorted()
             .toList();
-    if (!lost.isEmpty()) {
-      Problems causes = new Problems();
-      flaws.values().forEach(causes);
-      throw new SqlException(
-          SqlState.UNDEFINED_FILE,
-          "the store has lost what the backup holds in %s: copy that back from \"%s\", or back up to an empty place%s"
-              .formatted(
-                  String.join(", ", lost),
-                  target.uri(""),
-                  causes.lines().stream().map(line -> "\n" + line).collect(Collectors.joining())));
-    }
+    Set<String> gone =
+        Parallel.map(candidates, this::soundCopy).stream()
+            .flatMap(Optional::stream)
+            .map(Inventory.File::key)
+            .collect(Collectors.toSet());
+    Set<String> sound = Sets.difference(held.keySet(), flaws.keySet());
+    return layout.unaccountedFor(
+        new BackupLayout.Turnover(
+            target, source.catalog(), upgraded, gone, previous.keySet(), sound));
+  }
+
+  private SqlException loss(Set<String> lost) {
+    Problems causes = new Problems();
+    flaws.values().forEach(causes);
+    return new SqlException(
+        SqlState.UNDEFINED_FILE,
+        "the store has lost what the backup holds in %s: first copy that back from \"%s\", or back up to an empty place%s"
+            .formatted(
+                String.join(", ", new TreeSet<>(lost)),
+                target.uri(""),
+                causes.lines().stream().map(line -> "\n" + line).collect(Collectors.joining())));
   }
 
   /** The catalog says which files of tables are needed. */
@@ -293,7 +329,14 @@ public final class Backup {
 
   private Optional<Inventory.File> add(Source.File file) {
     try {
-      return Optional.of(keepOrCopy(file));
+      Inventory.File copy = progress.checked().get(file);
+      if (copy == null || present.getOrDefault(file.key(), -1L) != copy.size()) {
+        copy = keepOrCopy(file);
+      }
+      if (!flaws.containsKey(file.key())) {
+        progress.checked().put(file, copy);
+      }
+      return Optional.of(copy);
     } catch (SqlException e) {
       if (file.canBeLeftOut(e) || source.wasReplaced(file)) {
         return Optional.empty();
@@ -323,7 +366,7 @@ public final class Backup {
                 .formatted(source.store().uri(file.key()), target.uri("")));
       }
       copy = source.copy(file, target, () -> {});
-      copied.add(copy);
+      progress.copied().add(file.key());
     }
     if (flaw != null) {
       flaws.put(file.key(), flaw);

@@ -17,9 +17,8 @@ public interface BackupLayout {
    * @param catalog the next one's
    * @param upgraded whether the last is of a store of an older format
    * @param gone the sound files of the last backup that the next would lack
-   * @param earlier all that the last backup has, or knows to be missing
+   * @param earlier all that the last backup has
    * @param sound the sound files of the next
-   * @param damaged its others
    */
   record Turnover(
       ObjectStore backup,
@@ -27,8 +26,7 @@ public interface BackupLayout {
       boolean upgraded,
       Set<String> gone,
       Set<String> earlier,
-      Set<String> sound,
-      Set<String> damaged) {}
+      Set<String> sound) {}
 
   /**
    * Those to copy besides the tables. A file in one never changes. It may be replaced by another at
@@ -44,6 +42,9 @@ public interface BackupLayout {
    * catalog, and nothing would erase the others from a restored store.
    */
   Predicate<String> knownTo(CatalogSnapshot catalog);
+
+  /** Whether a later catalog lets the cluster erase files that an earlier one reaches unnamed. */
+  boolean retires(CatalogSnapshot later, CatalogSnapshot earlier);
 
   /** The keys in those folders that a catalog names. */
   Set<String> namedBy(CatalogSnapshot catalog);
@@ -64,7 +65,7 @@ public interface BackupLayout {
   void check(ObjectStore store, ObjectStore.Listed file);
 
   /** Those of the files that are gone which have neither expired nor got a sound successor. */
-  Set<String> unaccountedFor(ObjectStore store, Turnover turnover);
+  Set<String> unaccountedFor(Turnover turnover);
 
   /** Small files, by key, whose contents soon move into the catalog. So they are read before it. */
   Map<String, byte[]> readPending(ObjectStore store);

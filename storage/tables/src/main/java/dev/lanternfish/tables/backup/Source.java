@@ -108,7 +108,7 @@ final class Source {
               StoreFormat.upgraded(
                   backup.get().pinnedVersion(store, catalog(), version), layout.upgrade());
       verifyVersion = _ -> {};
-      verifyHead = () -> {};
+      verifyHead = () -> TargetClaim.read(Backup.CLAIM, store);
       pending = backup.get().pending();
     } else {
       pending = layout.readPending(store);
@@ -155,6 +155,7 @@ final class Source {
     return failure.state() == SqlState.DATA_CORRUPTED || failure.state() == SqlState.UNDEFINED_FILE;
   }
 
+  /** Checks a store's heads, or a backup's record of its source, which the next run needs. */
   void verifyHead() {
     verifyHead.run();
   }
@@ -167,8 +168,11 @@ final class Source {
     return catalog;
   }
 
-  /** A store's catalog as it is by now. */
+  /** The catalog as it is by now. */
   CatalogSnapshot newestCatalog() {
+    if (inventory.isPresent()) {
+      return catalog;
+    }
     return StoreFormat.upgraded(
         CatalogCopies.read(store, layout.upgrade()).cached(), layout.upgrade());
   }

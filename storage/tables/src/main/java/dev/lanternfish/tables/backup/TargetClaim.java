@@ -1,5 +1,6 @@
 package dev.lanternfish.tables.backup;
 
+import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
@@ -16,6 +17,12 @@ import org.jspecify.annotations.Nullable;
  *     a run from another version has copied. Null for a backup
  */
 record TargetClaim(String source, @Nullable Long version) {
+  @CanIgnoreReturnValue
+  static TargetClaim read(String key, ObjectStore target) {
+    return Sealed.read(
+        target.require(key, () -> target.get(key)), TargetClaim.class, target.uri(key));
+  }
+
   static void make(String key, ObjectStore source, @Nullable Long version, ObjectStore target) {
     if (source.contains(target)) {
       throw new SqlException(
@@ -26,8 +33,7 @@ record TargetClaim(String source, @Nullable Long version) {
       Catalogs.requireEmpty(target, List.of());
       target.putIfAbsent(key, Sealed.write(new TargetClaim(source.uri(""), version)));
     }
-    TargetClaim claim =
-        Sealed.read(target.require(key, () -> target.get(key)), TargetClaim.class, target.uri(key));
+    TargetClaim claim = read(key, target);
     if (!source.isAt(claim.source())) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,

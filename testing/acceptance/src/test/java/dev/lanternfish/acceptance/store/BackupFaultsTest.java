@@ -281,8 +281,8 @@ class BackupFaultsTest {
 
     for (boolean upgraded : List.of(false, true)) {
       var turnover =
-          new BackupLayout.Turnover(backup, catalog, upgraded, gone, gone, Set.of(), Set.of());
-      assertThat(StoreLayout.CURRENT.unaccountedFor(store, turnover)).hasSize(upgraded ? 0 : 1);
+          new BackupLayout.Turnover(backup, catalog, upgraded, gone, gone, Set.of());
+      assertThat(StoreLayout.CURRENT.unaccountedFor(turnover)).hasSize(upgraded ? 0 : 1);
     }
 
     // Only this release records a lifetime, when cache_ttl is changed.
@@ -298,8 +298,8 @@ class BackupFaultsTest {
     }
     var raised =
         new BackupLayout.Turnover(
-            backup, catalog.with(recorded), true, gone, gone, Set.of(), Set.of());
-    assertThat(StoreLayout.CURRENT.unaccountedFor(store, raised)).isEqualTo(gone);
+            backup, catalog.with(recorded), true, gone, gone, Set.of());
+    assertThat(StoreLayout.CURRENT.unaccountedFor(raised)).isEqualTo(gone);
   }
 
   /** As the joining of a series and a restore do. */
