@@ -1,5 +1,8 @@
 package dev.lanternfish.store.catalog;
 
+import java.time.Instant;
+import java.time.Duration;
+import com.google.common.collect.Comparators;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
@@ -30,6 +33,11 @@ final class CommitHistory {
   private final Set<String> acknowledged = new HashSet<>();
   private final Set<String> absent = new HashSet<>();
   private final Map<Object, Set<String>> open = new HashMap<>();
+
+  /** Of the reads that gave each version. */
+  private final Map<Long, Instant> lastBegun = new HashMap<>();
+
+  private final Map<Long, Instant> firstEnded = new HashMap<>();
 
   /** The newest that any client has been given. */
   private CatalogSnapshot newest = CatalogSnapshot.EMPTY;
@@ -80,7 +88,30 @@ final class CommitHistory {
 
   void read(Supplier<CatalogSnapshot> read) {
     CatalogSnapshot due = newest;
-    see(read.get(), due);
+    Instant began = Instant.now();
+    CatalogSnapshot found = read.get();
+    lastBegun.merge(found.version(), began, Comparators::max);
+    firstEnded.putIfAbsent(found.version(), Instant.now());
+    see(found, due);
+  }
+
+  /**
+   * A commit's time follows the start of every read that missed it, and precedes the end of every
+   * read that saw it. One thread runs at a time, so the real clock orders the simulation's steps.
+   */
+  void checkTimes(Catalog catalog) {
+    Duration rounding = Duration.ofNanos(10_000);
+    lastBegun.forEach(
+        (version, began) -> {
+          assertThat(catalog.commitAt(version).time())
+              .as("the time of commit %d, which a read saw", version)
+              .isBefore(firstEnded.get(version).plus(rounding));
+          if (version < catalog.cached().version()) {
+            assertThat(catalog.commitAt(version + 1).time())
+                .as("the time of commit %d, which a read missed", version + 1)
+                .isAfter(began.minus(rounding));
+          }
+        });
   }
 
   /** The client of each commit that a dead process left open looks for it through another. */

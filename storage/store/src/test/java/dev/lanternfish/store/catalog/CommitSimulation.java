@@ -42,6 +42,7 @@ final class CommitSimulation {
         switch (arguments[0]) {
           case "faults" -> simulation.faults(0);
           case "fed-faults" -> simulation.faults(6);
+          case "stalls" -> simulation.stalls();
           case "idle" -> simulation.idle();
           case "feed" -> simulation.feed();
           case "pruned" -> simulation.prunedNumber();
@@ -173,6 +174,45 @@ final class CommitSimulation {
             }
           });
     }
+  }
+
+  /** Writes stall, while a leader, a coordinator that is cut off from it and a tool commit. */
+  private void stalls() {
+    List<Node> nodes = new ArrayList<>(startQuietly());
+    nodes.getLast().cutUntil.put(nodes.getFirst(), world.chance(0.5) ? Long.MAX_VALUE : 0);
+    nodes.add(cluster.start(false, _ -> {}));
+    world.runUntil(() -> false, ofSeconds(1));
+    cluster.store.stallRate = 0.05;
+    faulty = true;
+    for (Node node : nodes) {
+      Catalog catalog = node.catalog();
+      whileFaulty(node, ofMillis(400), () -> history.read(catalog::snapshot));
+      whileFaulty(
+          node,
+          ofSeconds(3),
+          () -> history.commit(node, catalog, world.random.nextInt(2), () -> false));
+    }
+    world.runUntil(() -> false, ofMinutes(1));
+    faulty = false;
+    world.runUntil(() -> false, ofMinutes(2));
+    var last = new Catalog(new CopyView(cluster.store.disk));
+    history.checkEnd(last.snapshot());
+    history.checkTimes(last);
+    assertThat(history.acknowledged()).as("commits").isGreaterThan(20);
+  }
+
+  private void whileFaulty(Node node, Duration pause, Runnable step) {
+    node.process.start(
+        () -> {
+          while (faulty) {
+            node.process.sleep(world.upTo(pause));
+            try {
+              step.run();
+            } catch (SqlException _) {
+              // The history has noted what the error means.
+            }
+          }
+        });
   }
 
   private List<Node> startQuietly() {

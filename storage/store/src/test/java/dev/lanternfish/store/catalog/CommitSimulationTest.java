@@ -24,6 +24,12 @@ class CommitSimulationTest {
     simulate("fed-faults", Integer.getInteger("seeds", 5));
   }
 
+  /** So a table as of a time that has passed always has the rows that a reader saw then. */
+  @Test
+  void aCommitsTimeAgreesWithEveryReadThoughWritesStall() throws Exception {
+    simulate("stalls", Integer.getInteger("seeds", 10));
+  }
+
   @Test
   void whenIdleAReadTakesOneRoundTripACommitThreeAndAnAdditionFour() throws Exception {
     simulate("idle", 2);

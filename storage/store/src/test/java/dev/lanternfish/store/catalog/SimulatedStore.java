@@ -31,6 +31,9 @@ final class SimulatedStore {
   /** The share of requests that meet a fault. */
   double faultRate;
 
+  /** The share of writes that take seconds to arrive, and of those whose replies do. */
+  double stallRate;
+
   /** Whether requests are slow, and lock their keys with no queue, as on a busy MinIO. */
   boolean locksKeys;
 
@@ -159,7 +162,16 @@ final class SimulatedStore {
           throw StoreException.unclear("the connection was reset", null);
         }
       }
-      return request(whole::getAsBoolean);
+      maybeStall();
+      boolean written = request(whole::getAsBoolean);
+      maybeStall();
+      return written;
+    }
+
+    private void maybeStall() {
+      if (stallRate > 0 && world.chance(stallRate)) {
+        process.sleep(world.upTo(TIMEOUT));
+      }
     }
 
     @Override
