@@ -366,14 +366,14 @@ public final class DirectoryStore implements ObjectStore {
         target = parent(target).toRealPath().resolve(Files.readSymbolicLink(target));
       }
       if (!Files.exists(target, LinkOption.NOFOLLOW_LINKS)) {
-        return upload(target);
+        return upload(target, FileUpload.hiddenBeside(target));
       }
       PosixFileAttributes old = Files.readAttributes(target, PosixFileAttributes.class);
       if (!old.isRegularFile()) {
         throw new SqlException(
             SqlState.WRONG_OBJECT_TYPE, "\"" + path(key) + "\" is not a regular file");
       }
-      return upload(target).withAccessOf(old);
+      return upload(target, FileUpload.hiddenBeside(target)).withAccessOf(old);
     } catch (IOException e) {
       throw failure("write", target, e);
     }
@@ -467,11 +467,15 @@ public final class DirectoryStore implements ObjectStore {
   }
 
   private FileUpload upload(Path target) {
+    return upload(target, FileUpload.beside(target));
+  }
+
+  private FileUpload upload(Path target, Path temporary) {
     Runnable check = fence instanceof DirectoryFence own ? own::check : () -> {};
     check.run();
     try {
       createDurably(parent(target));
-      return new FileUpload(target, check);
+      return new FileUpload(target, temporary, check);
     } catch (IOException e) {
       throw failure("write", target, e);
     }

@@ -1,5 +1,6 @@
 package dev.lanternfish.store;
 
+import java.util.HexFormat;
 import static dev.lanternfish.store.DirectoryStore.failure;
 import static dev.lanternfish.store.DirectoryStore.sync;
 
@@ -20,6 +21,10 @@ import org.slf4j.LoggerFactory;
 /** A file that is written under a temporary name, and gets its own only once it is synced. */
 final class FileUpload extends Exports.Upload {
   static final String UNFINISHED = ".unfinished-";
+
+  /** Ends a temporary name that was given a leading dot. Those of earlier releases have none. */
+  private static final String HIDDEN = ".tmp";
+
   private static final Logger LOG = LoggerFactory.getLogger(FileUpload.class);
 
   interface Naming {
@@ -32,13 +37,31 @@ final class FileUpload extends Exports.Upload {
   private final Runnable beforeNaming;
   private boolean parked;
 
-  FileUpload(Path target, Runnable beforeNaming) throws IOException {
+  /** A temporary name for one of a store's own files. */
+  static Path beside(Path target) {
+    return Path.of(target + UNFINISHED + randomHex(16));
+  }
+
+  /** One for a user's file. Other tools that read its folder pass over names with a leading dot. */
+  static Path hiddenBeside(Path target) {
+    return target.resolveSibling("." + target.getFileName() + UNFINISHED + randomHex(11) + HIDDEN);
+  }
+
+  /** It is short, since the whole name must fit in 255 bytes. */
+  private static String randomHex(int digits) {
+    return HexFormat.of().toHexDigits(UUID.randomUUID().getLeastSignificantBits(), digits);
+  }
+
+  private static Path targetOf(Path temporary) {
+    String name = String.valueOf(temporary.getFileName());
+    return temporary.resolveSibling(
+        name.substring(name.endsWith(HIDDEN) ? 1 : 0, name.lastIndexOf(UNFINISHED)));
+  }
+
+  FileUpload(Path target, Path temporary, Runnable beforeNaming) throws IOException {
     this.beforeNaming = beforeNaming;
     this.target = target;
-    // The suffix is short, since the whole name must fit in 255 bytes.
-    temporary =
-        Path.of(
-            target + UNFINISHED + Long.toHexString(UUID.randomUUID().getLeastSignificantBits()));
+    this.temporary = temporary;
     out = new FileOutputStream(Files.createFile(temporary, DirectoryStore.FILE_MODE).toFile());
   }
 
@@ -99,7 +122,7 @@ final class FileUpload extends Exports.Upload {
 
   /** See {@link Exports#finish}. */
   static boolean finishParked(String id) {
-    Path target = Path.of(id.substring(0, id.lastIndexOf(UNFINISHED)));
+    Path target = targetOf(Path.of(id));
     try {
       Files.move(Path.of(id), target, StandardCopyOption.ATOMIC_MOVE);
     } catch (NoSuchFileException e) {

@@ -1,5 +1,8 @@
 package dev.lanternfish.store;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.SqlState;
@@ -42,6 +45,31 @@ class DirectoryStoreTest extends ObjectStoreContract {
       live.finish();
       assertThat(directory.resolve("new/store").toFile().list()).containsExactly("live");
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"digest.csv", ".digest.csv", "digest.tmp"})
+  void otherToolsPassOverAnExportUntilItIsFinished(String name) {
+    ObjectStore store = emptyStore();
+    File folder = directory.resolve("new/store").toFile();
+    Exports.Token token;
+    try (Exports.Upload upload = store.exports().start(name)) {
+      token = upload.park();
+    }
+    assertThat(folder.list()).singleElement().asString().startsWith("." + name);
+    assertThat(store.list("")).isEmpty();
+
+    assertThat(store.exports().finish(name, token, null)).isTrue();
+    assertThat(folder.list()).containsExactly(name);
+  }
+
+  @Test
+  void anExportThatAnEarlierReleaseParkedIsFinished() throws IOException {
+    Path parked = Files.createFile(directory.resolve(".digest.csv.unfinished-9f3a"));
+    var token = new Exports.Token(parked.toString(), List.of());
+
+    assertThat(new DirectoryStore(directory).exports().finish(".digest.csv", token, null)).isTrue();
+    assertThat(directory.toFile().list()).containsExactly(".digest.csv");
   }
 
   @Test
