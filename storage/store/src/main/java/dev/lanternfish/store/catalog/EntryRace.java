@@ -105,16 +105,17 @@ final class EntryRace {
    */
   Won race(CatalogSnapshot base, Entry entry) {
     record Race(Entry winner, @Nullable Won own) {}
+    var wins = new CompletableFuture<Boolean>();
     try {
       Race race =
           writes.write(
               () -> {
                 reader.awaitLookAhead();
-                Supplier<Optional<Heads>> beside = readHeadsBeside(base);
+                Supplier<Optional<Heads>> beside = readHeadsBeside(base, wins);
                 Entry winner = decide(base.version() + 1, entry, false);
-                return new Race(
-                    winner,
-                    winner.id().equals(entry.id()) ? confirmOwn(base, entry, beside.get()) : null);
+                boolean own = winner.id().equals(entry.id());
+                wins.complete(own);
+                return new Race(winner, own ? confirmOwn(base, entry, beside.get()) : null);
               });
       return race.own != null ? race.own : confirm(base, race.winner, reader::confirmRead);
     } catch (SqlException e) {
@@ -122,14 +123,17 @@ final class EntryRace {
     } catch (RuntimeException | Error e) {
       settleBeforeReading(base.version() + 1);
       throw unknownOutcome(SqlException.from(e).getMessage(), e);
+    } finally {
+      wins.complete(false);
     }
   }
 
   /**
-   * Starts to read the heads, which also serves the reads that are waiting. The result is empty
-   * unless both name the base.
+   * Starts to read the heads. The result is empty unless both name the base. That also serves the
+   * reads that are waiting, once the entry has won and so shown that no rival's was there.
    */
-  private Supplier<Optional<Heads>> readHeadsBeside(CatalogSnapshot base) {
+  private Supplier<Optional<Heads>> readHeadsBeside(
+      CatalogSnapshot base, CompletableFuture<Boolean> wins) {
     if (!store.isRemote()) {
       return Optional::empty;
     }
@@ -138,7 +142,10 @@ final class EntryRace {
     CompletableFuture<Optional<Heads>> heads =
         CompletableFuture.supplyAsync(() -> reader.headsAt(base), Thread::startVirtualThread)
             .exceptionally(_ -> Optional.empty());
-    var _ = heads.thenAccept(at -> fresh.complete(at.map(_ -> base).filter(b -> !isUnsettled(b))));
+    var _ =
+        heads.thenAcceptBoth(
+            wins,
+            (at, won) -> fresh.complete(at.map(_ -> base).filter(_ -> won && !isUnsettled(base))));
     return heads::join;
   }
 

@@ -52,9 +52,6 @@ final class LogReader {
   /** When the store last showed this process which version is the newest, or null. */
   private volatile @Nullable Long confirmedAt;
 
-  /** Whether this process is about to write the next entry, and so finds out if a rival has. */
-  private volatile boolean writing;
-
   private volatile CompletableFuture<?> lastLookAhead = CompletableFuture.completedFuture(null);
 
   record Raise(long version, @Nullable Instant at) {}
@@ -102,18 +99,18 @@ final class LogReader {
     return catchUp();
   }
 
-  /** Asks in one round trip. False if anything is new or amiss, which the full read looks into. */
+  /**
+   * Asks in one round trip. False if anything is new or amiss, which the full read looks into. The
+   * heads alone would not do: an entry is dated before they are raised. See {@link Head#raisedAt}.
+   */
   private boolean isStillNewest(CatalogSnapshot known) {
     if (!store.isRemote() || !isDurable(known) || isBehindHead(known)) {
       return false;
     }
-    CompletableFuture<Optional<Entry>> next = CompletableFuture.completedFuture(Optional.empty());
-    if (!writing) {
-      next =
-          CompletableFuture.supplyAsync(
-              () -> log.read(known.version() + 1), Thread::startVirtualThread);
-      lastLookAhead = next;
-    }
+    CompletableFuture<Optional<Entry>> next =
+        CompletableFuture.supplyAsync(
+            () -> log.read(known.version() + 1), Thread::startVirtualThread);
+    lastLookAhead = next;
     try {
       return headsAt(known).isPresent() && next.get().isEmpty();
     } catch (ExecutionException e) {
@@ -150,12 +147,10 @@ final class LogReader {
     return heads;
   }
 
-  /** A distributed MinIO makes a write sleep for 250 ms or more if it meets a read of its key. */
-  void noteWriting(boolean now) {
-    writing = now;
-  }
-
-  /** Waits briefly for a read of the next entry's key, for the same reason. */
+  /**
+   * Waits briefly for a read of the next entry's key. A distributed MinIO makes a write sleep for
+   * 250 ms or more if it meets one.
+   */
   void awaitLookAhead() {
     roundTrips.clock().await(lastLookAhead, roundTrips.times(2, Duration.ZERO));
   }

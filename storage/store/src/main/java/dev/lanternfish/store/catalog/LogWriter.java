@@ -121,7 +121,6 @@ final class LogWriter {
       SqlException error = SqlException.from(e);
       verdict = new Failed(round.sent ? EntryRace.unknownOutcome(error.getMessage(), e) : error);
     }
-    reader.noteWriting(false);
     for (Proposer member : members.reversed()) {
       if (member.hear(round.leftOut.getOrDefault(member, verdict))) {
         waiting.addFirst(member);
@@ -158,7 +157,6 @@ final class LogWriter {
       if (changes.isEmpty() && additions.isEmpty() && !needsEntry) {
         return proposals.isEmpty() || isNewest(base) ? new Stands(base) : new Again();
       }
-      reader.noteWriting(true);
       if (!combine(base)) {
         return new Again();
       }

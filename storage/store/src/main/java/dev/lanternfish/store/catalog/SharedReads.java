@@ -76,14 +76,16 @@ final class SharedReads<T> {
   }
 
   /**
-   * Gives those who are waiting the result of a read that has yet to begin. If that is empty, they
-   * wait for another.
+   * Gives those who are waiting the result of a read that has yet to begin. If that is empty or
+   * late, they wait for another.
    */
   synchronized void serveWaitingWith(CompletableFuture<Optional<T>> other) {
     if (next instanceof Next<T> waiting) {
       next = null;
+      CompletableFuture<Boolean> late = roundTrips.clock().after(roundTrips.patience());
+      var _ = other.thenRun(() -> late.complete(true));
       var _ =
-          other.thenAcceptAsync(
+          late.thenApply(_ -> other.getNow(Optional.empty())).thenAcceptAsync(
               found ->
                   waiting.result.completeAsync(() -> found.orElseGet(this::get), Runnable::run),
               Thread::startVirtualThread);
