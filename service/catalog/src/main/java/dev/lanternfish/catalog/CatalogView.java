@@ -1,5 +1,11 @@
 package dev.lanternfish.catalog;
 
+import java.util.Queue;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.ArrayDeque;
+import com.google.common.collect.ListMultimap;
+import com.google.common.collect.ArrayListMultimap;
 import static java.util.Objects.requireNonNull;
 
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
@@ -9,22 +15,25 @@ import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.ConflictException;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /** Typed access to a catalog snapshot, and to the changes that an {@link Edit} has made to it. */
 public final class CatalogView {
   private final CatalogSnapshot base;
   private Change change = Change.NONE;
-  private @Nullable CatalogSnapshot changed;
+
+  /** The base with all of the change but what is unapplied, so that no write is applied twice. */
+  private CatalogSnapshot changed;
+
+  private Change unapplied = Change.NONE;
 
   public CatalogView(CatalogSnapshot base) {
     this.base = base;
+    changed = base;
   }
 
   public <T> Optional<T> get(Keyspace<T> space, String name) {
@@ -86,15 +95,27 @@ public final class CatalogView {
 
   /** The views that read a relation, directly or through other views. */
   public List<RelationEntry> dependents(RelationEntry relation) {
-    List<RelationEntry> others = new ArrayList<>(list(Keyspace.RELATIONS));
-    List<RelationEntry> found = new ArrayList<>(List.of(relation));
-    for (int i = 0; i < found.size(); i++) {
-      QualifiedName read = found.get(i).qualifiedName();
-      List<RelationEntry> readers = others.stream().filter(view -> view.dependsOn(read)).toList();
-      others.removeAll(readers);
-      found.addAll(readers);
+    return dependents(List.of(relation));
+  }
+
+  /** The same for any of several relations, each view once. One of them may be among the views. */
+  public List<RelationEntry> dependents(Collection<RelationEntry> relations) {
+    ListMultimap<QualifiedName, RelationEntry> readers = ArrayListMultimap.create();
+    for (RelationEntry each : list(Keyspace.RELATIONS)) {
+      if (each.query().orElse(null) instanceof RelationEntry.View view) {
+        view.dependencies().forEach(used -> readers.put(used.target(), each));
+      }
     }
-    return found.subList(1, found.size());
+    Map<String, RelationEntry> found = new LinkedHashMap<>();
+    Queue<RelationEntry> unvisited = new ArrayDeque<>(relations);
+    while (unvisited.poll() instanceof RelationEntry read) {
+      for (RelationEntry reader : readers.removeAll(read.qualifiedName())) {
+        if (found.putIfAbsent(reader.key(), reader) == null) {
+          unvisited.add(reader);
+        }
+      }
+    }
+    return List.copyOf(found.values());
   }
 
   public <T> void create(Keyspace<T> space, String name, T entry) {
@@ -134,7 +155,7 @@ public final class CatalogView {
   /** Adds a change of keys that another module defines. */
   public void add(Change more) {
     change = change.and(more);
-    changed = null;
+    unapplied = unapplied.and(more);
   }
 
   /** Adds a change that another module makes of the catalog as it now stands. */
@@ -172,8 +193,9 @@ public final class CatalogView {
   }
 
   private CatalogSnapshot current() {
-    if (changed == null) {
-      changed = base.with(change);
+    if (!unapplied.isEmpty()) {
+      changed = changed.with(unapplied);
+      unapplied = Change.NONE;
     }
     return changed;
   }

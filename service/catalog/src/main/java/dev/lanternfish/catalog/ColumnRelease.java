@@ -1,5 +1,6 @@
 package dev.lanternfish.catalog;
 
+import java.util.Set;
 import java.util.function.Predicate;
 
 /**
@@ -13,9 +14,9 @@ public record ColumnRelease(String columnId, int relation, int function) {
   public static final Keyspace<ColumnRelease> KEYSPACE =
       Keyspace.of("column-release", ColumnRelease.class);
 
-  /** Ends those of a function or table that has a new owner, or of a function that is gone. */
-  public static void endFor(CatalogView catalog, int oid) {
-    removeIf(catalog, release -> release.function == oid || release.relation == oid);
+  /** Ends those of functions or tables that have a new owner, or of functions that are gone. */
+  public static void endFor(CatalogView catalog, Set<Integer> oids) {
+    removeIf(catalog, release -> oids.contains(release.function) || oids.contains(release.relation));
   }
 
   static void removeIf(CatalogView catalog, Predicate<ColumnRelease> unwanted) {

@@ -1,5 +1,8 @@
 package dev.lanternfish.catalog;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.List;
 import java.time.Instant;
 import java.util.function.UnaryOperator;
 
@@ -11,15 +14,19 @@ public record DroppedRelation(int oid, Access access, Instant dropped) {
   public static final Keyspace<DroppedRelation> KEYSPACE =
       Keyspace.of("dropped-relation", DroppedRelation.class);
 
-  public static void drop(CatalogView catalog, RelationEntry relation) {
-    catalog.remove(Keyspace.RELATIONS, relation.key());
-    Provenance.forget(catalog, relation);
-    if (relation.routine().isPresent()) {
-      ColumnRelease.endFor(catalog, relation.oid());
+  public static void drop(CatalogView catalog, List<RelationEntry> relations) {
+    Set<Integer> functions = new HashSet<>();
+    for (RelationEntry relation : relations) {
+      catalog.remove(Keyspace.RELATIONS, relation.key());
+      Provenance.forget(catalog, relation);
+      if (relation.routine().isPresent()) {
+        functions.add(relation.oid());
+      }
+      if (!relation.temporary()) {
+        new DroppedRelation(relation.oid(), relation.access(), Instant.now()).put(catalog);
+      }
     }
-    if (!relation.temporary()) {
-      new DroppedRelation(relation.oid(), relation.access(), Instant.now()).put(catalog);
-    }
+    ColumnRelease.endFor(catalog, functions);
   }
 
   /** The newest grants of a relation that may since have been renamed or dropped. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import com.google.common.base.Suppliers;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -219,13 +220,14 @@ final class Committer {
   /** Throws if the collector may have deleted a file that the changes name. */
   private void requireKept(CatalogSnapshot newest) {
     long version = names.catalogVersion();
+    Supplier<List<Retention.Pin>> pins = Suppliers.memoize(() -> Retention.pinsOf(newest, version));
     long oldest =
-        names.forJob() && Retention.isPinned(newest, version) ? staged.mergedOnto() : version;
+        names.forJob() && !pins.get().isEmpty() ? staged.mergedOnto() : version;
     Retention.requireKept(oldest, Retention.horizon(newest));
     for (TableChange change : staged.tables()) {
       if (change.after() instanceof TableEntry after && !after.equals(change.before())) {
         boolean spared =
-            change.before() == null || Retention.isPinned(newest, version, after.folder());
+            change.before() == null || pins.get().stream().anyMatch(pin -> pin.holds(after));
         Retention.requireKept(spared ? oldest : version, Retention.horizon(newest, after.folder()));
       }
     }

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables;
 
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.ListMultimap;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
@@ -151,12 +153,18 @@ public final class Retention {
   }
 
   /** Tells the jobs that use a table what it held at its end. */
-  static Change noteDrop(CatalogSnapshot catalog, TableEntry table) {
+  static Change noteDrop(CatalogSnapshot catalog, List<TableEntry> tables) {
+    ListMultimap<String, TableEntry> byFolder = Multimaps.index(tables, TableEntry::folder);
     Change change = Change.NONE;
     for (Map.Entry<String, Pin> named : catalog.list(JOB_PINS, Pin.class).entrySet()) {
       Pin pin = named.getValue();
-      if (pin.folders() != null && pin.holds(table)) {
-        change = change.put(JOB_PINS + named.getKey(), pin.adding(List.of(), lastFiles(table)));
+      List<String> gone =
+          requireNonNullElse(pin.folders(), Set.<String>of()).stream()
+              .flatMap(folder -> byFolder.get(folder).stream())
+              .flatMap(table -> lastFiles(table).stream())
+              .toList();
+      if (!gone.isEmpty()) {
+        change = change.put(JOB_PINS + named.getKey(), pin.adding(List.of(), gone));
       }
     }
     return change;
@@ -191,7 +199,7 @@ public final class Retention {
             Math.max(since, horizon(newest)), newest, TableEntry.PREFIX, TableEntry.class)) {
       // The newest come first.
       if (gone.remove(old.value().folder())) {
-        log.commit(latest -> noteDrop(latest, old.value()));
+        log.commit(latest -> noteDrop(latest, List.of(old.value())));
       }
     }
   }
@@ -245,12 +253,16 @@ public final class Retention {
   }
 
   static boolean isPinned(CatalogSnapshot catalog, long version) {
-    return pins(catalog).stream().anyMatch(pin -> pin.version() == version);
+    return !pinsOf(catalog, version).isEmpty();
+  }
+
+  static List<Pin> pinsOf(CatalogSnapshot catalog, long version) {
+    return pins(catalog).stream().filter(pin -> pin.version() == version).toList();
   }
 
   /** Whether a pin keeps a table's version in a catalog version, and the files written on that. */
   static boolean isPinned(CatalogSnapshot catalog, long version, String folder) {
-    return pins(catalog).stream().anyMatch(pin -> pin.version() == version && pin.holds(folder));
+    return pinsOf(catalog, version).stream().anyMatch(pin -> pin.holds(folder));
   }
 
   static void requireKept(long version, long horizon) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables;
 
+import java.util.LinkedHashMap;
+import java.util.Map;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -9,7 +11,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 
 /** A transaction's changes of tables and other keys, and their move onto newer catalogs. */
 final class StagedChanges {
@@ -23,7 +24,10 @@ final class StagedChanges {
 
   private final TableMerge merge;
   private final List<Step> steps = new ArrayList<>();
-  private List<TableChange> changes = List.of();
+
+  /** By the entry that each leaves, or else by a key of its own. The last to be changed is last. */
+  private final Map<Object, TableChange> changes = new LinkedHashMap<>();
+
   private CatalogSnapshot base;
   private CatalogSnapshot view;
 
@@ -46,7 +50,16 @@ final class StagedChanges {
   }
 
   List<TableChange> tables() {
-    return changes;
+    return List.copyOf(changes.values());
+  }
+
+  private void setTables(List<TableChange> all) {
+    changes.clear();
+    all.forEach(this::add);
+  }
+
+  private void add(TableChange change) {
+    changes.put(Objects.<Object>requireNonNullElseGet(change.after(), Object::new), change);
   }
 
   long mergedOnto() {
@@ -73,29 +86,23 @@ final class StagedChanges {
   }
 
   boolean hasEditedTables() {
-    return changes.stream().anyMatch(change -> !Objects.equals(change.before(), change.after()));
+    return changes.values().stream().anyMatch(change -> !Objects.equals(change.before(), change.after()));
   }
 
   boolean reliesOnRows() {
-    return changes.stream().anyMatch(change -> change.reliance() == TableChange.Reliance.ROWS);
+    return changes.values().stream().anyMatch(change -> change.reliance() == TableChange.Reliance.ROWS);
   }
 
   /** What has been done so far to the table that the view has as this entry. */
   TableChange changeOf(TableEntry entry) {
-    return changes.stream()
-        .filter(change -> entry.equals(change.after()))
-        .findFirst()
-        .orElseGet(() -> TableChange.of(entry, entry));
+    return changes.getOrDefault(entry, TableChange.of(entry, entry));
   }
 
   /** Replaces the change of the table that had this name. */
   void record(TableName name, TableChange change) {
     TableEntry old = TableEntry.find(view, name).orElse(null);
-    changes =
-        Stream.concat(
-                changes.stream().filter(other -> old == null || !old.equals(other.after())),
-                Stream.of(change))
-            .toList();
+    changes.remove(old);
+    add(change);
     if (!Objects.equals(old, change.after())) {
       Change put = change.after() instanceof TableEntry after ? after.put() : Change.NONE;
       view = view.with(Change.NONE.delete(TableEntry.key(name)).and(put));
@@ -103,42 +110,42 @@ final class StagedChanges {
   }
 
   void endLookUps() {
-    changes = changes.stream().map(change -> change.with(change.absence().afterLookUp())).toList();
+    changes.replaceAll((_, change) -> change.with(change.absence().afterLookUp()));
   }
 
   Mark mark() {
-    return new Mark(steps.size(), changes);
+    return new Mark(steps.size(), tables());
   }
 
   void rollbackTo(Mark mark) {
     steps.subList(mark.steps, steps.size()).clear();
-    changes = mark.changes;
+    setTables(mark.changes);
     moveTo(base, false);
   }
 
   void clear() {
     steps.clear();
-    changes = List.of();
+    changes.clear();
   }
 
   /** Keeps the result, so that the next lost race starts from here. */
   void mergeOnto(CatalogSnapshot committed, long maxCost) {
     List<TableChange> moved = merged(committed, maxCost);
-    if (!moved.equals(changes)) {
+    if (!moved.equals(tables())) {
       mergedOnto = Math.min(mergedOnto, committed.version());
-      changes = moved;
+      setTables(moved);
     }
   }
 
   void moveTo(CatalogSnapshot catalog, boolean withConditions) {
     List<TableChange> moved = merged(catalog, Long.MAX_VALUE);
     view = catalog.with(writes(moved, catalog).and(replay(catalog, withConditions)));
-    changes = moved;
+    setTables(moved);
     base = catalog;
   }
 
   List<TableChange> merged(CatalogSnapshot onto, long maxCost) {
-    return changes.stream().flatMap(change -> merge.onto(onto, change, maxCost).stream()).toList();
+    return changes.values().stream().flatMap(change -> merge.onto(onto, change, maxCost).stream()).toList();
   }
 
   /** Names are freed first, since one table may take another's. */

@@ -216,14 +216,23 @@ public final class Transaction implements AutoCloseable {
   }
 
   public void drop(TableName name) {
-    TableEntry last = entry(name);
+    drop(List.of(name));
+  }
+
+  public void drop(List<TableName> dropped) {
+    List<TableEntry> entries = dropped.stream().map(this::entry).toList();
     update(
-        catalog ->
-            Retention.noteDrop(catalog, last)
-                .and(LoadRecord.drop(catalog, last.folder()))
-                .and(TableIndex.dropAll(catalog, last, _ -> true))
-                .delete(ListedColumns.key(last)));
-    staged.record(name, changeOf(name).then(null, Reliance.ROWS, Set.of()));
+        catalog -> {
+          Change all = Retention.noteDrop(catalog, entries);
+          for (TableEntry last : entries) {
+            all =
+                all.and(LoadRecord.drop(catalog, last.folder()))
+                    .and(TableIndex.dropAll(catalog, last, _ -> true))
+                    .delete(ListedColumns.key(last));
+          }
+          return all;
+        });
+    dropped.forEach(name -> staged.record(name, changeOf(name).then(null, Reliance.ROWS, Set.of())));
   }
 
   public void rename(TableName name, TableName newName) {

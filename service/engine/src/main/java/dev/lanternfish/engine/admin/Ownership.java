@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.admin;
 
+import java.util.stream.Collectors;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.ColumnRelease;
@@ -35,9 +36,9 @@ final class Ownership {
           catalog.require(Keyspace.ROLES, heir);
           UnaryOperator<Access> handOn =
               access -> access.owner().equals(role) ? access.withOwner(heir) : access;
-          catalog.list(Keyspace.RELATIONS).stream()
+          ColumnRelease.endFor(catalog, catalog.list(Keyspace.RELATIONS).stream()
               .filter(each -> !handOn.apply(each.access()).owner().equals(each.access().owner()))
-              .forEach(each -> ColumnRelease.endFor(catalog, each.oid()));
+              .map(RelationEntry::oid).collect(Collectors.toSet()));
           changeAll(catalog, handOn);
           JobOwners.reassign(catalog, role, heir);
         });

@@ -57,6 +57,23 @@ record DependentPolicies(Predicate<Dependency> isBroken) {
     }
   }
 
+  /** Fails if a policy in the catalog still reads one of the relations. */
+  static void requireNoneOfDropped(CatalogView catalog, Collection<RelationEntry> dropped) {
+    List<Found> found = of(dropped).in(catalog);
+    if (found.isEmpty()) {
+      return;
+    }
+    for (RelationEntry relation : dropped) {
+      DependentPolicies ofOne = of(List.of(relation));
+      if (found.getFirst().policy().hasDependency(ofOne.isBroken)) {
+        ofOne.requireNone(
+            catalog,
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "drop " + relation.kind() + " " + relation.name());
+      }
+    }
+  }
+
   /** Drops those of the transaction's snapshot, and returns them. */
   List<Found> drop(SqlTransaction work) {
     Premises.rely(

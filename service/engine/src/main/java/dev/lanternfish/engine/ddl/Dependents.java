@@ -1,5 +1,8 @@
 package dev.lanternfish.engine.ddl;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import java.util.Collection;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.Keyspace;
@@ -64,6 +67,24 @@ public final class Dependents {
           state,
           "cannot %s because %s %s depends on it"
               .formatted(action, views.getFirst().kind(), views.getFirst().name()));
+    }
+  }
+
+  /** Fails with the first of the relations that a view in the catalog still reads. */
+  static void requireNoneOfDropped(CatalogView catalog, Collection<RelationEntry> dropped) {
+    Set<QualifiedName> read =
+        catalog.list(Keyspace.RELATIONS).stream()
+            .flatMap(each -> each.query().stream())
+            .flatMap(view -> view.dependencies().stream())
+            .map(Dependency::target)
+            .collect(Collectors.toSet());
+    for (RelationEntry relation : dropped) {
+      if (read.contains(relation.qualifiedName())) {
+        requireNone(
+            catalog.dependents(relation),
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "drop " + relation.kind() + " " + relation.name());
+      }
     }
   }
 

@@ -313,12 +313,7 @@ public final class RelationCommands {
     if (cascade) {
       all.addAll(
           Premises.choose(
-              work,
-              "the views that the drop cascades to",
-              catalog ->
-                  relations.stream()
-                      .flatMap(relation -> catalog.dependents(relation).stream())
-                      .toList()));
+              work, "the views that the drop cascades to", catalog -> catalog.dependents(relations)));
     }
     work.change(
         catalog -> {
@@ -327,34 +322,21 @@ public final class RelationCommands {
               throw new ConflictException(
                   "could not serialize access due to a concurrent refresh of " + relation.name());
             }
-            DroppedRelation.drop(catalog, catalog.latest(relation));
           }
-          all.forEach(
-              relation ->
-                  Dependents.requireNone(
-                      catalog.dependents(relation),
-                      SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                      "drop " + relation.kind() + " " + relation.name()));
+          DroppedRelation.drop(catalog, all.stream().map(catalog::latest).toList());
+          Dependents.requireNoneOfDropped(catalog, all);
         });
     List<DependentPolicies.Found> policies =
         cascade ? DependentPolicies.of(all).drop(work) : List.of();
-    work.change(
-        catalog ->
-            all.forEach(
-                relation ->
-                    DependentPolicies.of(List.of(relation))
-                        .requireNone(
-                            catalog,
-                            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-                            "drop " + relation.kind() + " " + relation.name())));
-    for (RelationEntry relation : all) {
-      if (relation.body() instanceof RelationEntry.Stored) {
-        work.changeTables().drop(relation.tableName());
-        keptTables(relation).forEach(work.changeTables()::drop);
-      }
-    }
-    return new Cascade(
-        all.stream().filter(relation -> !relations.contains(relation)).toList(), policies);
+    work.change(catalog -> DependentPolicies.requireNoneOfDropped(catalog, all));
+    work.changeTables()
+        .drop(
+            all.stream()
+                .filter(relation -> relation.body() instanceof RelationEntry.Stored)
+                .flatMap(
+                    table -> Stream.concat(Stream.of(table.tableName()), keptTables(table).stream()))
+                .toList());
+    return new Cascade(List.copyOf(Sets.difference(all, new HashSet<>(relations))), policies);
   }
 
   private static List<TableName> keptTables(RelationEntry relation) {

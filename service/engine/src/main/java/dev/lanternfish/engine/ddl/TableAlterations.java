@@ -181,7 +181,7 @@ public final class TableAlterations {
         catalog -> {
           catalog.require(Keyspace.ROLES, owner);
           if (!catalog.latest(relation).access().owner().equals(owner)) {
-            ColumnRelease.endFor(catalog, relation.oid());
+            ColumnRelease.endFor(catalog, Set.of(relation.oid()));
           }
         });
     scope.changeRelation(relation, entry -> entry.withAccess(entry.access().withOwner(owner)));

@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import com.google.common.collect.Lists;
+import java.util.function.BiConsumer;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.calls.spending.Amount;
@@ -46,6 +48,9 @@ public final class Jobs {
   private static final Duration FRESHNESS = Duration.ofMillis(2500);
 
   static final int MAX_RUNNING = 1000;
+
+  /** All commits wait while an edit is made, so one that is due for every job is made in parts. */
+  private static final int JOBS_IN_A_COMMIT = 200;
 
   private static final Duration STOP_WAIT = Duration.ofSeconds(2);
 
@@ -187,17 +192,22 @@ public final class Jobs {
       takeovers.excuseLiveHolders();
       return;
     }
-    takeovers
-        .due(others, new Takeovers.View(coordinators.isLeader(), coordinators.peers()))
-        .forEach(this::takeOver);
+    List<JobEntry> due =
+        takeovers.due(others, new Takeovers.View(coordinators.isLeader(), coordinators.peers()));
+    if (!due.isEmpty()) {
+      takeOver(due);
+    }
   }
 
   /** Saves the figures of the running jobs, for the coordinator that may have to take them over. */
   public void saveProgress() {
-    List<JobRun> alive = liveRuns();
-    if (!alive.isEmpty()) {
-      Edit save = catalog -> alive.forEach(run -> run.saveProgress(catalog));
-      services.catalog().commit(save::changeOf);
+    editEach(liveRuns(), JobRun::saveProgress);
+  }
+
+  private <T> void editEach(List<T> jobs, BiConsumer<T, CatalogView> edit) {
+    for (List<T> some : Lists.partition(jobs, JOBS_IN_A_COMMIT)) {
+      Edit all = catalog -> some.forEach(job -> edit.accept(job, catalog));
+      services.catalog().commit(all::changeOf);
     }
   }
 
@@ -252,8 +262,7 @@ public final class Jobs {
       return runs.values().stream().noneMatch(JobRun::isRunningOut);
     }
     cancels.record();
-    Edit give = catalog -> held.forEach(job -> move(catalog, lastReport(job), successor));
-    services.catalog().commit(give::changeOf);
+    editEach(held, (job, catalog) -> move(catalog, lastReport(job), successor));
     LOG.info("Handed {} jobs over to {}", held.size(), successor);
     announce(held.getFirst().runningOn(successor));
     return false;
@@ -341,11 +350,11 @@ public final class Jobs {
     }
   }
 
-  private void takeOver(JobEntry seen) {
-    LOG.info("Taking over job {} ({}) from {}", seen.name(), seen.queryId(), seen.holder());
+  private void takeOver(List<JobEntry> jobs) {
+    jobs.forEach(
+        job -> LOG.info("Taking over job {} ({}) from {}", job.name(), job.queryId(), job.holder()));
     Peer self = services.coordinators().self();
-    Edit take = catalog -> move(catalog, seen, self);
-    services.catalog().commit(take::changeOf);
+    editEach(jobs, (seen, catalog) -> move(catalog, seen, self));
     reconcile();
   }
 
