@@ -1,5 +1,7 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.store.Requests;
+import java.util.Optional;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import dev.lanternfish.core.SqlException;
@@ -145,7 +147,20 @@ final class StagedChanges {
   }
 
   List<TableChange> merged(CatalogSnapshot onto, long maxCost) {
-    return changes.values().stream().flatMap(change -> merge.onto(onto, change, maxCost).stream()).toList();
+    Function<TableChange, Optional<TableChange>> move = change -> merge.onto(onto, change, maxCost);
+    // Other commits wait for the cheap merges, each of which takes a few requests to the store.
+    boolean sideBySide =
+        maxCost < Long.MAX_VALUE
+            && changes.values().stream().filter(change -> needsMerge(change, onto)).count() > 1;
+    return (sideBySide ? Requests.map(changes.values(), move).stream() : changes.values().stream().map(move))
+        .flatMap(Optional::stream)
+        .toList();
+  }
+
+  private static boolean needsMerge(TableChange change, CatalogSnapshot onto) {
+    return change.reliance() == TableChange.Reliance.SHAPE
+        && change.before() instanceof TableEntry before
+        && !TableEntry.find(onto, before.name()).equals(Optional.of(before));
   }
 
   /** Names are freed first, since one table may take another's. */

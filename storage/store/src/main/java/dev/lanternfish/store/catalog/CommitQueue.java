@@ -83,9 +83,11 @@ final class CommitQueue {
     }
 
     void make() {
+      boolean slow = false;
       while (!batch.hasEnded()) {
         if (follower instanceof Follower via && leader().orElse(null) instanceof Colleague leader) {
-          Follower.Attempt attempt = via.offer(leader, batch);
+          Follower.Attempt attempt = via.offer(leader, batch, slow);
+          slow |= attempt.wasLate();
           batch.hear(attempt.verdict());
           if (!attempt.wasServed() && !batch.hasEnded()) {
             unserved++;

@@ -102,11 +102,15 @@ final class Follower {
     return reports.learn(news.get(), known);
   }
 
-  /** What became of one offer. */
-  record Attempt(Verdict verdict, boolean wasServed) {}
+  /**
+   * What became of one offer.
+   *
+   * @param wasLate whether a proposal was made, and the leader had gone on without it
+   */
+  record Attempt(Verdict verdict, boolean wasServed, boolean wasLate) {}
 
   /** Offers a batch once. When this returns, the batch has no open proposal. */
-  Attempt offer(Colleague leader, Batch batch) {
+  Attempt offer(Colleague leader, Batch batch, boolean slow) {
     var open = new OpenOffer(batch);
     UUID id = UUID.randomUUID();
     offers.put(id, open);
@@ -115,7 +119,7 @@ final class Follower {
       result =
           open.await(
               leader,
-              leader.call(Messages.OFFER, new Offer(id, batch.key(), reader.cached().version())));
+              leader.call(Messages.OFFER, new Offer(id, batch.key(), reader.cached().version(), slow)));
     } finally {
       offers.remove(id);
       open.response.complete(declined());
@@ -129,7 +133,7 @@ final class Follower {
           case AGAIN, SKIPPED, FAILED -> new Again();
           case STANDS, UNKNOWN -> open.resolve(result.map(Result::news));
         };
-    return new Attempt(verdict, outcome == Outcome.STANDS || outcome == Outcome.AGAIN);
+    return new Attempt(verdict, outcome == Outcome.STANDS || outcome == Outcome.AGAIN, outcome == Outcome.SKIPPED && open.made != null);
   }
 
   /** Passes over a leader until it has answered a read in time, or is a senior no more. */

@@ -1,5 +1,6 @@
 package dev.lanternfish.store.catalog;
 
+import java.util.concurrent.CompletableFuture;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
@@ -107,8 +108,9 @@ final class Leader {
         return Decline.NO_ANSWER;
       }
       var summons = new Summons(offer.id(), reports.news(base, known), reports.pack(earlier));
+      CompletableFuture<Response> reply = origin.call(Messages.PROPOSE, summons);
       Response response =
-          watch.awaitFollower(origin, origin.call(Messages.PROPOSE, summons)).orElse(null);
+          (offer.slow() ? watch.awaitSlowFollower(origin, reply) : watch.awaitFollower(origin, reply)).orElse(null);
       if (response == null) {
         skippedAt.put(origin, clock.nanoTime());
         skipped = true;

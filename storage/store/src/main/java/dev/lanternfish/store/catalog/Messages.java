@@ -50,8 +50,9 @@ final class Messages {
    *
    * @param key what they add to, if anything
    * @param version the newest that the sender has
+   * @param slow whether the last proposal of these commits came too late
    */
-  record Offer(UUID id, @Nullable String key, long version) {}
+  record Offer(UUID id, @Nullable String key, long version, boolean slow) {}
 
   /** Asks for an offer's proposal, which would follow some changes in the entry after the base. */
   record Summons(UUID offer, News base, Writes earlier) {}

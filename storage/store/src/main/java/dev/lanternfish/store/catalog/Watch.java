@@ -22,6 +22,9 @@ final class Watch {
   /** A leader that reaches the store may still have lost one request. */
   private static final int PATIENCES_FOR_A_LEADER = 8;
 
+  /** Fewer, so that the others do not pass over the leader meanwhile. */
+  private static final int PATIENCES_FOR_A_TURN = 5;
+
   private record Check(Colleague colleague, Call<Boolean, Boolean> call) {}
 
   private final Sleeper clock;
@@ -38,6 +41,22 @@ final class Watch {
   /** Empty if the call fails, or is not answered in time. */
   <R> Optional<R> awaitFollower(Colleague follower, CompletableFuture<R> reply) {
     await(new Check(follower, Messages.PING), reply, SILENCE_OF_A_FOLLOWER, roundTrips.patience());
+    return answer(reply);
+  }
+
+  /**
+   * The same for one whose last proposal came too late. It would lose every race with a busy leader
+   * too, so it gets a turn for as long as it reaches the store.
+   */
+  <R> Optional<R> awaitSlowFollower(Colleague follower, CompletableFuture<R> reply) {
+    Duration patience = roundTrips.patience();
+    if (await(new Check(follower, Messages.PING), reply, SILENCE_OF_A_FOLLOWER, patience)) {
+      await(
+          new Check(follower, Messages.PING_STORE),
+          reply,
+          patience,
+          patience.multipliedBy(PATIENCES_FOR_A_TURN));
+    }
     return answer(reply);
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.store.catalog;
 
+import java.util.function.Function;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -53,6 +54,7 @@ final class CommitSimulation {
           case "locks" -> simulation.locks(30);
           case "crowd" -> simulation.locks(330);
           case "cut" -> simulation.cut();
+          case "slow" -> simulation.slowProposal();
           case "leader" -> simulation.lostLeader();
           default -> throw new IllegalArgumentException(arguments[0]);
         }
@@ -421,6 +423,23 @@ final class CommitSimulation {
       var _ = time(alone, () -> history.read(alone.catalog()::snapshot));
       var _ = time(alone, () -> history.commit(alone, alone.catalog(), chosen, () -> false));
     }
+  }
+
+  /** A follower's commit takes longer to work out than a leader waits, or pauses. */
+  private void slowProposal() {
+    List<Node> nodes = startQuietly();
+    Node origin = nodes.getLast();
+    AtomicLong longest = feedThrough(nodes.subList(0, COORDINATORS - 1));
+    world.runUntil(() -> false, ofSeconds(2));
+    Duration work = ofMillis(1500).plus(world.upTo(ofSeconds(2)));
+    Function<CatalogSnapshot, Change> slow =
+        _ -> {
+          origin.process.sleep(work);
+          return Change.NONE.put("slow", true);
+        };
+    var _ = time(origin, () -> origin.catalog().commit(slow));
+    world.runUntil(() -> false, ofSeconds(2));
+    assertThat(Duration.ofNanos(longest.get())).isLessThan(work.plusSeconds(2));
   }
 
   /** The leader falls silent under a feed, and stays a member. No commit may fail. */

@@ -46,6 +46,11 @@ class CommitSimulationTest {
   }
 
   @Test
+  void aFollowersCommitThatIsSlowToWorkOutGetsATurn() throws Exception {
+    simulate("slow", 3);
+  }
+
+  @Test
   void noCommitFailsOrWaitsLongWhenTheLeaderFallsSilent() throws Exception {
     simulate("leader", 10);
   }
