@@ -220,6 +220,7 @@ public final class Coordinator implements Backend, AutoCloseable {
     tasks.add(new Periodic("settle-lost-commits", LIMIT_INTERVAL, lostCommits::settle));
     tasks.add(new Periodic("follow-catalog", CatalogWatch.INTERVAL, watch::follow));
     tasks.add(new Periodic("ask-for-catalog", CatalogWatch.INTERVAL, watch::followWithoutStore));
+    tasks.add(new Periodic("probe-store-for-jobs", Jobs.INTERVAL, jobs::probeStore));
     tasks.add(new Periodic("watch-job-holders", Jobs.INTERVAL, jobs::watchHolders));
     tasks.add(new Periodic("start-scheduled-jobs", Schedules.INTERVAL, this::startScheduledJobs));
     tasks.add(new Periodic("send-notifications", Outbox.INTERVAL, notifiers::send));

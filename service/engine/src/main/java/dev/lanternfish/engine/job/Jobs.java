@@ -47,6 +47,8 @@ public final class Jobs {
    */
   private static final Duration FRESHNESS = Duration.ofMillis(2500);
 
+  private static final Duration PROBE_PAUSE = Duration.ofSeconds(1);
+
   static final int MAX_RUNNING = 1000;
 
   /** All commits wait while an edit is made, so one that is due for every job is made in parts. */
@@ -188,7 +190,7 @@ public final class Jobs {
     }
     // While the store is down nobody claims a job, and that is no holder's fault. To a
     // coordinator that is cut off, every holder seems dead.
-    if (closed || !wasReconciledWithin(FRESHNESS) || coordinators.isCutOff()) {
+    if (closed || !wasReconciledWithin(FRESHNESS) || !reachesStore() || coordinators.isCutOff()) {
       takeovers.excuseLiveHolders();
       return;
     }
@@ -418,7 +420,18 @@ public final class Jobs {
    * A store that answers slowly is slow for the others too, so it is no reason to give up a job.
    */
   private boolean reachesStore() {
-    return services.catalog().wasReadWithin(FRESHNESS);
+    return services.catalog().reachedStoreWithin(FRESHNESS);
+  }
+
+  /** A follower reads the catalog through its leader, so it learns only here that it can run jobs. */
+  public void probeStore() {
+    if (anyIsRunning() && !services.catalog().reachedStoreWithin(PROBE_PAUSE)) {
+      try {
+        services.catalog().checkStore();
+      } catch (SqlException e) {
+        LOG.debug("this coordinator claims no job while it cannot reach the store", e);
+      }
+    }
   }
 
   private boolean isOurs(JobEntry job) {

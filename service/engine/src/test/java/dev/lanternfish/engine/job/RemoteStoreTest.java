@@ -1,5 +1,7 @@
 package dev.lanternfish.engine.job;
 
+import dev.lanternfish.store.StoreException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
@@ -29,6 +31,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** What a query waits for where the store is S3. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class RemoteStoreTest {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
   private final InMemoryStore store = new InMemoryStore();
   private volatile CompletableFuture<?> catalogAnswers = CompletableFuture.completedFuture(null);
   private final ScriptedCoordinator node = new ScriptedCoordinator("node", asS3());
@@ -94,6 +98,31 @@ class RemoteStoreTest {
             "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1")) {
       assertThat(session.run(sql, 10).join().error()).as(sql).hasMessageContaining("timeout");
       assertThat(node.hasStartedAPlan()).as(sql).isFalse();
+    }
+  }
+
+  @Test
+  void aHolderThatAloneLosesTheStoreClaimsNoJobThoughItReadsThroughItsLeader() throws Exception {
+    var cut = new AtomicBoolean();
+    Runnable refuseIfCut =
+        () -> {
+          if (cut.get()) {
+            throw StoreException.unclear("the connection was reset", null);
+          }
+        };
+    try (var holder = new ScriptedCoordinator("holder", asS3(refuseIfCut))) {
+      node.lead(holder);
+      holder.coordinator.start("password");
+      holder.run("SUBMIT JOB nightly AS CREATE TABLE digest AS SELECT generate_series(1, 9)");
+      var _ = holder.nextPlan();
+      await().atMost(PATIENCE).until(() -> node.claimsOf(holder).size() == 1);
+      try {
+        cut.set(true);
+        await().atMost(PATIENCE).until(() -> node.claimsOf(holder).isEmpty());
+      } finally {
+        cut.set(false);
+      }
+      await().atMost(PATIENCE).until(() -> node.claimsOf(holder).size() == 1);
     }
   }
 

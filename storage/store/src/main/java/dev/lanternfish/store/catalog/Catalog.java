@@ -57,6 +57,9 @@ public final class Catalog {
   /** When a read was last answered, or null. */
   private volatile @Nullable Long answeredAt;
 
+  /** When the store itself last answered a read or a check, or null. */
+  private volatile @Nullable Long reachedAt;
+
   /** Whether the store's last clear answer to a read was that the catalog is missing or damaged. */
   private volatile boolean unreadable;
 
@@ -151,6 +154,7 @@ public final class Catalog {
   private CatalogSnapshot readStore() {
     noteAsked();
     CatalogSnapshot read = reads.get();
+    reachedAt = sleeper.nanoTime();
     noteAnswered();
     return read;
   }
@@ -233,12 +237,11 @@ public final class Catalog {
     if (unreadable) {
       var _ = snapshot();
     }
-    if (store.isRemote() && store.get(CatalogLog.entryKey(1)).isPresent()) {
-      return;
-    }
-    if (Heads.read(store).isEmpty()) {
+    if (!(store.isRemote() && store.get(CatalogLog.entryKey(1)).isPresent())
+        && Heads.read(store).isEmpty()) {
       throw StoreException.missing(store.uri(Heads.MAIN));
     }
+    reachedAt = sleeper.nanoTime();
   }
 
   /** Completes when a read has found that another store was restored in this one's place. */
@@ -256,6 +259,11 @@ public final class Catalog {
   /** Whether any {@link #snapshot} has been answered in the last while. */
   public boolean wasReadWithin(Duration time) {
     return answeredAt instanceof Long at && sleeper.nanoTime() - at < time.toNanos();
+  }
+
+  /** The same for the store's own answers, those to {@link #checkStore} too, and no leader's. */
+  public boolean reachedStoreWithin(Duration time) {
+    return reachedAt instanceof Long at && sleeper.nanoTime() - at < time.toNanos();
   }
 
   /** The newest version that this process has seen, without asking the store. */
