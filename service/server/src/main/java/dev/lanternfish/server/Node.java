@@ -191,7 +191,7 @@ public final class Node implements AutoCloseable {
                   now -> peers.shareAmong(now.activeWorkers().stream().map(Member::peer).toList()));
         }
       }
-      MergeWorkers.serve(rpc, storage::merge);
+      MergeWorkers.serve(rpc, storage::mergeForOther);
       IndexWorkers.serve(rpc, storage);
       drain = this::drainWorker;
       join();

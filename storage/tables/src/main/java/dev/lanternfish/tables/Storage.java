@@ -1,5 +1,8 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.tables.postings.IndexTask;
+import dev.lanternfish.tables.derived.DerivedFiles;
+import java.util.stream.Stream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
@@ -438,7 +441,34 @@ public final class Storage implements Scanner, AutoCloseable {
 
   /** Writes the task's file on this thread. */
   public WrittenFile merge(MergeTask task) {
-    return new FileMerger(locations, metadata, indexFiles, postings, tableScanner).merge(task);
+    return mergeForOther(task, () -> {});
+  }
+
+  /** The same for another node. It leaves no file if the check throws, before or after the write. */
+  public WrittenFile mergeForOther(MergeTask task, Runnable checkAwaited) {
+    return new FileMerger(locations, metadata, indexFiles, postings, tableScanner)
+        .merge(task, checkAwaited, this::deleteWithCompanions);
+  }
+
+  private void deleteWithCompanions(String dataFile) {
+    String key = FileNames.key(dataFile);
+    List<String> keys =
+        Stream.concat(
+                Stream.of(key),
+                store.list(key.replaceFirst("/data/.*", "/derived/")).stream()
+                    .map(ObjectStore.Listed::key)
+                    .filter(other -> DerivedFiles.sourceOf(other).equals(Optional.of(key))))
+            .toList();
+    delete(keys::forEach, () -> {});
+  }
+
+  /** Writes the task's file on this thread. It leaves none if a VACUUM has erased its source. */
+  public void indexForOther(IndexTask task) {
+    task.run(this, postings);
+    String source = task.file().file().uri();
+    if (store.stat(FileNames.key(source)).isEmpty()) {
+      delete(List.of(DerivedFiles.companion(task.index().root(), source))::forEach, () -> {});
+    }
   }
 
   RowFinder rowFinder() {

@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
@@ -59,6 +60,32 @@ class AutomaticMergeTest {
 
   private boolean merge() {
     return leader.merge(true, _ -> true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aWorkerLeavesNoFileOnceNobodyWaitsForIt(int passedChecks) {
+    var before = store.list("tables/");
+    var left = new AtomicInteger(passedChecks);
+    Runnable checkAwaited =
+        () -> {
+          if (left.getAndDecrement() == 0) {
+            assertThat(store.list("tables/")).hasSize(before.size() + passedChecks);
+            throw new IllegalStateException("given up");
+          }
+        };
+
+    assertThatThrownBy(
+            () ->
+                AutomaticMerge.run(
+                    leader.tables,
+                    T,
+                    true,
+                    _ -> true,
+                    tasks -> List.of(user.storage.mergeForOther(tasks.getFirst(), checkAwaited))))
+        .hasMessage("given up");
+
+    assertThat(store.list("tables/")).isEqualTo(before);
   }
 
   /** The write commits after the merge has taken its snapshot. */

@@ -42,7 +42,7 @@ public record IndexWorkers(WorkerCalls workers) {
                     () ->
                         Requester.upkeep(
                             () -> {
-                              task.run(storage, storage.postings());
+                              storage.indexForOther(task);
                               return true;
                             }),
                     ownThread)

@@ -187,6 +187,7 @@ public final class Catalog {
       }
       throw e;
     }
+    reachedAt = sleeper.nanoTime();
     noteAnswered();
     // The lost entry could still land after this read had missed it. Take its number first.
     return races.isUnsettled(current) ? races.takeNextNumber(current) : current;

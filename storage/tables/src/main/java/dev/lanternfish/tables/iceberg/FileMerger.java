@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.iceberg;
 
+import org.apache.iceberg.ContentFile;
+import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -31,8 +33,13 @@ public record FileMerger(
     IndexFiles indexFiles,
     PostingsFiles postings,
     TableScanner scanner) {
+  /**
+   * @param checkAwaited throws unless the task's snapshot is still held. Otherwise a VACUUM may have
+   *     erased rows that the new file has
+   * @param discard takes the location of a file that was written, and will not be returned
+   */
   @SuppressWarnings("ThreadPriorityCheck")
-  public WrittenFile merge(MergeTask task) {
+  public WrittenFile merge(MergeTask task, Runnable checkAwaited, Consumer<String> discard) {
     ScanSource.Table source = task.source();
     List<Integer> columns =
         IntStream.concat(
@@ -48,22 +55,29 @@ public record FileMerger(
         // Other requests share this virtual thread's carrier, and come first.
         Thread.yield();
       }
+      checkAwaited.run();
       merged = requireNonNull(Iterables.getOnlyElement(sink.finish()));
     }
 
-    checkState(merged.rows() == task.rows(), "merged %s rows of %s", merged.rows(), task.rows());
-    source.textIndexes().forEach(index -> indexTexts(source, index, merged));
+    ContentFile<?> file =
+        ContentFileParser.fromJson(
+            Json.read(merged.description().getBytes(), JsonNode.class),
+            metadata.table(source.metadataLocation()).specsById());
+    try {
+      checkState(merged.rows() == task.rows(), "merged %s rows of %s", merged.rows(), task.rows());
+      source.textIndexes().forEach(index -> indexTexts(source, index, file));
+      checkAwaited.run();
+    } catch (RuntimeException e) {
+      discard.accept(file.location());
+      throw e;
+    }
     return merged;
   }
 
   /** Before the commit, so that no search has to scan rows that were already indexed. */
-  private void indexTexts(ScanSource.Table source, TextIndex index, WrittenFile merged) {
-    if (merged.rows() >= IndexFiles.FEWEST_ROWS) {
-      var file =
-          ContentFileParser.fromJson(
-              Json.read(merged.description().getBytes(), JsonNode.class),
-              metadata.table(source.metadataLocation()).specsById());
-      new IndexTask(source, index, Split.whole(TableScanner.file(file), merged.rows()))
+  private void indexTexts(ScanSource.Table source, TextIndex index, ContentFile<?> merged) {
+    if (merged.recordCount() >= IndexFiles.FEWEST_ROWS) {
+      new IndexTask(source, index, Split.whole(TableScanner.file(merged), merged.recordCount()))
           .run(scanner, postings);
     }
   }
