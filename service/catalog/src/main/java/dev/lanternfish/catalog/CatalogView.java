@@ -1,13 +1,9 @@
 package dev.lanternfish.catalog;
 
-import java.util.Queue;
-import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.ArrayDeque;
-import com.google.common.collect.ListMultimap;
-import com.google.common.collect.ArrayListMultimap;
 import static java.util.Objects.requireNonNull;
 
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.ListMultimap;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.sql.statement.FunctionName;
@@ -15,9 +11,13 @@ import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.ConflictException;
+import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 

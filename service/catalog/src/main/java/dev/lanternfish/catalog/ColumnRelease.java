@@ -16,7 +16,8 @@ public record ColumnRelease(String columnId, int relation, int function) {
 
   /** Ends those of functions or tables that have a new owner, or of functions that are gone. */
   public static void endFor(CatalogView catalog, Set<Integer> oids) {
-    removeIf(catalog, release -> oids.contains(release.function) || oids.contains(release.relation));
+    removeIf(
+        catalog, release -> oids.contains(release.function) || oids.contains(release.relation));
   }
 
   static void removeIf(CatalogView catalog, Predicate<ColumnRelease> unwanted) {

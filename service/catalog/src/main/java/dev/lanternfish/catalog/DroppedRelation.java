@@ -1,9 +1,9 @@
 package dev.lanternfish.catalog;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.List;
 import java.time.Instant;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 
 /**

@@ -1,9 +1,9 @@
 package dev.lanternfish.server;
 
-import com.google.common.collect.Sets;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Sets;
 import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.calls.answers.Succession;

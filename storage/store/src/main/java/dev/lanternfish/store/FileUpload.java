@@ -1,6 +1,5 @@
 package dev.lanternfish.store;
 
-import java.util.HexFormat;
 import static dev.lanternfish.store.DirectoryStore.failure;
 import static dev.lanternfish.store.DirectoryStore.sync;
 
@@ -13,6 +12,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.attribute.PosixFileAttributeView;
 import java.nio.file.attribute.PosixFileAttributes;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
 import org.slf4j.Logger;

@@ -1,12 +1,10 @@
 package dev.lanternfish.store;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.io.File;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.Catalogs;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,6 +17,8 @@ import jdk.jfr.consumer.RecordedEvent;
 import jdk.jfr.consumer.RecordingFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DirectoryStoreTest extends ObjectStoreContract {
   @TempDir Path directory;

@@ -1,9 +1,9 @@
 package dev.lanternfish.tables;
 
-import com.google.common.base.Suppliers;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
+import com.google.common.base.Suppliers;
 import com.google.common.collect.Comparators;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.SqlException;
@@ -221,8 +221,7 @@ final class Committer {
   private void requireKept(CatalogSnapshot newest) {
     long version = names.catalogVersion();
     Supplier<List<Retention.Pin>> pins = Suppliers.memoize(() -> Retention.pinsOf(newest, version));
-    long oldest =
-        names.forJob() && !pins.get().isEmpty() ? staged.mergedOnto() : version;
+    long oldest = names.forJob() && !pins.get().isEmpty() ? staged.mergedOnto() : version;
     Retention.requireKept(oldest, Retention.horizon(newest));
     for (TableChange change : staged.tables()) {
       if (change.after() instanceof TableEntry after && !after.equals(change.before())) {

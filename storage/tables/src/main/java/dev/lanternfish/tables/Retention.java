@@ -1,11 +1,11 @@
 package dev.lanternfish.tables;
 
-import com.google.common.collect.Multimaps;
-import com.google.common.collect.ListMultimap;
 import static java.util.Objects.requireNonNullElse;
 import static java.util.stream.Collectors.toSet;
 
+import com.google.common.collect.ListMultimap;
 import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.catalog.Catalog;

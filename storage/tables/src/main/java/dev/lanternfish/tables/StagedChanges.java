@@ -1,16 +1,16 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.store.Requests;
-import java.util.Optional;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.Requests;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 
@@ -88,11 +88,13 @@ final class StagedChanges {
   }
 
   boolean hasEditedTables() {
-    return changes.values().stream().anyMatch(change -> !Objects.equals(change.before(), change.after()));
+    return changes.values().stream()
+        .anyMatch(change -> !Objects.equals(change.before(), change.after()));
   }
 
   boolean reliesOnRows() {
-    return changes.values().stream().anyMatch(change -> change.reliance() == TableChange.Reliance.ROWS);
+    return changes.values().stream()
+        .anyMatch(change -> change.reliance() == TableChange.Reliance.ROWS);
   }
 
   /** What has been done so far to the table that the view has as this entry. */
@@ -152,7 +154,9 @@ final class StagedChanges {
     boolean sideBySide =
         maxCost < Long.MAX_VALUE
             && changes.values().stream().filter(change -> needsMerge(change, onto)).count() > 1;
-    return (sideBySide ? Requests.map(changes.values(), move).stream() : changes.values().stream().map(move))
+    return (sideBySide
+            ? Requests.map(changes.values(), move).stream()
+            : changes.values().stream().map(move))
         .flatMap(Optional::stream)
         .toList();
   }

@@ -1,8 +1,5 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.tables.postings.IndexTask;
-import dev.lanternfish.tables.derived.DerivedFiles;
-import java.util.stream.Stream;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.type.Column;
@@ -18,6 +15,7 @@ import dev.lanternfish.store.WatchedStore;
 import dev.lanternfish.tables.commit.CommitAttempt;
 import dev.lanternfish.tables.commit.FileExport;
 import dev.lanternfish.tables.commit.OutsideWrite;
+import dev.lanternfish.tables.derived.DerivedFiles;
 import dev.lanternfish.tables.derived.IndexFiles;
 import dev.lanternfish.tables.files.FileListing;
 import dev.lanternfish.tables.files.FileScreen;
@@ -49,6 +47,7 @@ import dev.lanternfish.tables.outside.OutsideCatalogs;
 import dev.lanternfish.tables.parquet.FileEstimator;
 import dev.lanternfish.tables.parquet.ParquetFiles;
 import dev.lanternfish.tables.postgres.PostgresTable;
+import dev.lanternfish.tables.postings.IndexTask;
 import dev.lanternfish.tables.postings.PostingsFiles;
 import dev.lanternfish.tables.schema.ScannedSchema;
 import dev.lanternfish.tables.schema.TableSchema;
@@ -71,6 +70,7 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.apache.iceberg.TableMetadata;
 import org.jspecify.annotations.Nullable;
 import org.roaringbitmap.RoaringBitmap;
@@ -444,7 +444,9 @@ public final class Storage implements Scanner, AutoCloseable {
     return mergeForOther(task, () -> {});
   }
 
-  /** The same for another node. It leaves no file if the check throws, before or after the write. */
+  /**
+   * The same for another node. It leaves no file if the check throws, before or after the write.
+   */
   public WrittenFile mergeForOther(MergeTask task, Runnable checkAwaited) {
     return new FileMerger(locations, metadata, indexFiles, postings, tableScanner)
         .merge(task, checkAwaited, this::deleteWithCompanions);

@@ -232,7 +232,8 @@ public final class Transaction implements AutoCloseable {
           }
           return all;
         });
-    dropped.forEach(name -> staged.record(name, changeOf(name).then(null, Reliance.ROWS, Set.of())));
+    dropped.forEach(
+        name -> staged.record(name, changeOf(name).then(null, Reliance.ROWS, Set.of())));
   }
 
   public void rename(TableName name, TableName newName) {

@@ -1,6 +1,5 @@
 package dev.lanternfish.tables;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.column;
 import static dev.lanternfish.tables.Warehouse.row;
@@ -22,6 +21,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;

@@ -147,12 +147,13 @@ final class Compactor {
     writer.deleteWhatIsDue();
     List<String> strays = writer.takeStrays();
     if (!strays.isEmpty()) {
-      var _ = CompletableFuture.runAsync(() -> settle(namespace, strays, writer.versions), OWN_THREAD)
-          .exceptionally(
-              failure -> {
-                LOG.debug("removed files of answers stay until the next sweep", failure);
-                return null;
-              });
+      var _ =
+          CompletableFuture.runAsync(() -> settle(namespace, strays, writer.versions), OWN_THREAD)
+              .exceptionally(
+                  failure -> {
+                    LOG.debug("removed files of answers stay until the next sweep", failure);
+                    return null;
+                  });
     }
   }
 

@@ -33,7 +33,8 @@ record Coverage(ObjectStore store, Path scratch) {
       List<AnswerFile> files, List<AnswerFile> others, Predicate<Entry> isNeeded) {
     BitSet shards = new BitSet();
     files.forEach(file -> shards.or(file.name().possibleShards()));
-    List<AnswerFile> heirs = others.stream().filter(file -> file.name().mayHoldAny(shards)).toList();
+    List<AnswerFile> heirs =
+        others.stream().filter(file -> file.name().mayHoldAny(shards)).toList();
     int pieceBytes = Math.ceilDiv(READ_BYTES, Math.max(4, files.size() + heirs.size()));
     Set<String> lacking = new HashSet<>();
     try (var shelf = new Shelf(scratch)) {

@@ -1,8 +1,8 @@
 package dev.lanternfish.calls.answers;
 
-import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.store.ObjectStore;
 
 /** A look-up needs a run that the manifest names and the store lacks. */
 final class MissingRun extends SqlException {

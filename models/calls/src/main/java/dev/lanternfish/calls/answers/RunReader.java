@@ -306,9 +306,7 @@ final class RunReader implements AutoCloseable {
     try {
       return read.get();
     } catch (StoreException e) {
-      throw e.state() == SqlState.UNDEFINED_FILE
-          ? new MissingRun(store, file.key())
-          : e;
+      throw e.state() == SqlState.UNDEFINED_FILE ? new MissingRun(store, file.key()) : e;
     }
   }
 

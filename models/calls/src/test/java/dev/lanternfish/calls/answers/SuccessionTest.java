@@ -1,22 +1,22 @@
 package dev.lanternfish.calls.answers;
 
-import org.junit.jupiter.api.Test;
-import java.util.Random;
-import java.util.List;
-import java.util.HashSet;
-import java.util.HashMap;
-import dev.lanternfish.store.ObjectStore;
-import dev.lanternfish.calls.wire.CallKey;
-import com.google.common.collect.Sets;
 import static dev.lanternfish.calls.answers.Samples.DAY;
 import static dev.lanternfish.calls.answers.Samples.NOW;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Sets;
+import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.store.InMemoryStore;
+import dev.lanternfish.store.ObjectStore;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -59,7 +59,8 @@ class SuccessionTest {
                 .toList();
         store.addSegment(entries);
         if (random.nextBoolean()) {
-          new DirectManifests(store).merge(newFiles(store, contents), NOW, AnswerLifetime.AS_WRITTEN);
+          new DirectManifests(store)
+              .merge(newFiles(store, contents), NOW, AnswerLifetime.AS_WRITTEN);
         }
         String key = newFiles(store, contents).getFirst().key();
         contents.put(key, entries);
@@ -81,11 +82,14 @@ class SuccessionTest {
                   key ->
                       contents.get(key).stream()
                           .anyMatch(
-                              each -> newest.getOrDefault(each.key(), 0L) < each.storedAtMillis())));
+                              each ->
+                                  newest.getOrDefault(each.key(), 0L) < each.storedAtMillis())));
     }
   }
 
   private static List<AnswerFile> newFiles(ObjectStore store, Map<String, ?> known) {
-    return AnswerFile.list(store, "").stream().filter(file -> !known.containsKey(file.key())).toList();
+    return AnswerFile.list(store, "").stream()
+        .filter(file -> !known.containsKey(file.key()))
+        .toList();
   }
 }

@@ -1,6 +1,5 @@
 package dev.lanternfish.engine.admin;
 
-import java.util.stream.Collectors;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.ColumnRelease;
@@ -20,6 +19,7 @@ import dev.lanternfish.engine.query.StatementScope;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 
 /** REASSIGN OWNED and DROP OWNED, which clear the way for dropping a role. */
 final class Ownership {
@@ -36,9 +36,13 @@ final class Ownership {
           catalog.require(Keyspace.ROLES, heir);
           UnaryOperator<Access> handOn =
               access -> access.owner().equals(role) ? access.withOwner(heir) : access;
-          ColumnRelease.endFor(catalog, catalog.list(Keyspace.RELATIONS).stream()
-              .filter(each -> !handOn.apply(each.access()).owner().equals(each.access().owner()))
-              .map(RelationEntry::oid).collect(Collectors.toSet()));
+          ColumnRelease.endFor(
+              catalog,
+              catalog.list(Keyspace.RELATIONS).stream()
+                  .filter(
+                      each -> !handOn.apply(each.access()).owner().equals(each.access().owner()))
+                  .map(RelationEntry::oid)
+                  .collect(Collectors.toSet()));
           changeAll(catalog, handOn);
           JobOwners.reassign(catalog, role, heir);
         });

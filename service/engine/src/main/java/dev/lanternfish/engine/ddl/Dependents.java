@@ -1,8 +1,5 @@
 package dev.lanternfish.engine.ddl;
 
-import java.util.stream.Collectors;
-import java.util.Set;
-import java.util.Collection;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.Keyspace;
@@ -11,9 +8,12 @@ import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import java.util.Collection;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /**
  * Finds the views and functions that a change to a relation would break, and keeps the others in

@@ -313,7 +313,9 @@ public final class RelationCommands {
     if (cascade) {
       all.addAll(
           Premises.choose(
-              work, "the views that the drop cascades to", catalog -> catalog.dependents(relations)));
+              work,
+              "the views that the drop cascades to",
+              catalog -> catalog.dependents(relations)));
     }
     work.change(
         catalog -> {
@@ -334,7 +336,8 @@ public final class RelationCommands {
             all.stream()
                 .filter(relation -> relation.body() instanceof RelationEntry.Stored)
                 .flatMap(
-                    table -> Stream.concat(Stream.of(table.tableName()), keptTables(table).stream()))
+                    table ->
+                        Stream.concat(Stream.of(table.tableName()), keptTables(table).stream()))
                 .toList());
     return new Cascade(List.copyOf(Sets.difference(all, new HashSet<>(relations))), policies);
   }

@@ -1,7 +1,6 @@
 package dev.lanternfish.engine.job;
 
 import com.google.common.collect.Lists;
-import java.util.function.BiConsumer;
 import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.calls.spending.Amount;
@@ -26,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -354,7 +354,8 @@ public final class Jobs {
 
   private void takeOver(List<JobEntry> jobs) {
     jobs.forEach(
-        job -> LOG.info("Taking over job {} ({}) from {}", job.name(), job.queryId(), job.holder()));
+        job ->
+            LOG.info("Taking over job {} ({}) from {}", job.name(), job.queryId(), job.holder()));
     Peer self = services.coordinators().self();
     editEach(jobs, (seen, catalog) -> move(catalog, seen, self));
     reconcile();
@@ -423,7 +424,9 @@ public final class Jobs {
     return services.catalog().reachedStoreWithin(FRESHNESS);
   }
 
-  /** A follower reads the catalog through its leader, so it learns only here that it can run jobs. */
+  /**
+   * A follower reads the catalog through its leader, so it learns only here that it can run jobs.
+   */
   public void probeStore() {
     if (anyIsRunning() && !services.catalog().reachedStoreWithin(PROBE_PAUSE)) {
       try {

@@ -1,21 +1,21 @@
 package dev.lanternfish.engine.job;
 
-import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.SqlException;
-import dev.lanternfish.net.Peer;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import java.util.UUID;
+import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.statement.Requester;
 import dev.lanternfish.engine.coordination.WorkerCalls;
 import dev.lanternfish.net.Method;
+import dev.lanternfish.net.Peer;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.tables.iceberg.MergeTask;
 import dev.lanternfish.tables.spi.WrittenFile;
 import io.airlift.slice.Slices;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 
@@ -45,7 +45,8 @@ public final class MergeWorkers {
     this.workers = workers;
     workers
         .rpc()
-        .handle(IS_AWAITED, (_, round) -> CompletableFuture.completedFuture(awaited.contains(round)));
+        .handle(
+            IS_AWAITED, (_, round) -> CompletableFuture.completedFuture(awaited.contains(round)));
   }
 
   /**
@@ -58,7 +59,10 @@ public final class MergeWorkers {
         (from, order) -> {
           turn.acquireUninterruptibly();
           try {
-            WrittenFile file = Requester.upkeep(() -> merger.apply(order.task(), () -> requireAwaited(rpc, from, order.round())));
+            WrittenFile file =
+                Requester.upkeep(
+                    () ->
+                        merger.apply(order.task(), () -> requireAwaited(rpc, from, order.round())));
             return new Merged(file.rows(), file.description().getBytes());
           } finally {
             turn.release();

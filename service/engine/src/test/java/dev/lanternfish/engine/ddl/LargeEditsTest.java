@@ -129,7 +129,11 @@ class LargeEditsTest {
   }
 
   private static RelationEntry.View reading(List<QualifiedName> names) {
-    return new RelationEntry.View("", List.of(), List.of(), names.stream().map(name -> Dependency.on(name, name, List.of())).toList());
+    return new RelationEntry.View(
+        "",
+        List.of(),
+        List.of(),
+        names.stream().map(name -> Dependency.on(name, name, List.of())).toList());
   }
 
   /** The first run loads classes. Ten times the keys would take a hundred times if squared. */

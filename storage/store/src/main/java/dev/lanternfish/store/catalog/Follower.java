@@ -119,7 +119,8 @@ final class Follower {
       result =
           open.await(
               leader,
-              leader.call(Messages.OFFER, new Offer(id, batch.key(), reader.cached().version(), slow)));
+              leader.call(
+                  Messages.OFFER, new Offer(id, batch.key(), reader.cached().version(), slow)));
     } finally {
       offers.remove(id);
       open.response.complete(declined());
@@ -133,7 +134,10 @@ final class Follower {
           case AGAIN, SKIPPED, FAILED -> new Again();
           case STANDS, UNKNOWN -> open.resolve(result.map(Result::news));
         };
-    return new Attempt(verdict, outcome == Outcome.STANDS || outcome == Outcome.AGAIN, outcome == Outcome.SKIPPED && open.made != null);
+    return new Attempt(
+        verdict,
+        outcome == Outcome.STANDS || outcome == Outcome.AGAIN,
+        outcome == Outcome.SKIPPED && open.made != null);
   }
 
   /** Passes over a leader until it has answered a read in time, or is a senior no more. */

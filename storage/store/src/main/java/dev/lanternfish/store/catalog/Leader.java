@@ -1,6 +1,5 @@
 package dev.lanternfish.store.catalog;
 
-import java.util.concurrent.CompletableFuture;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
@@ -13,6 +12,7 @@ import dev.lanternfish.store.catalog.Messages.Response;
 import dev.lanternfish.store.catalog.Messages.Result;
 import dev.lanternfish.store.catalog.Messages.Summons;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -110,7 +110,10 @@ final class Leader {
       var summons = new Summons(offer.id(), reports.news(base, known), reports.pack(earlier));
       CompletableFuture<Response> reply = origin.call(Messages.PROPOSE, summons);
       Response response =
-          (offer.slow() ? watch.awaitSlowFollower(origin, reply) : watch.awaitFollower(origin, reply)).orElse(null);
+          (offer.slow()
+                  ? watch.awaitSlowFollower(origin, reply)
+                  : watch.awaitFollower(origin, reply))
+              .orElse(null);
       if (response == null) {
         skippedAt.put(origin, clock.nanoTime());
         skipped = true;

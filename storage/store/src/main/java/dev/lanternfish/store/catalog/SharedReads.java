@@ -85,10 +85,11 @@ final class SharedReads<T> {
       CompletableFuture<Boolean> late = roundTrips.clock().after(roundTrips.patience());
       var _ = other.thenRun(() -> late.complete(true));
       var _ =
-          late.thenApply(_ -> other.getNow(Optional.empty())).thenAcceptAsync(
-              found ->
-                  waiting.result.completeAsync(() -> found.orElseGet(this::get), Runnable::run),
-              Thread::startVirtualThread);
+          late.thenApply(_ -> other.getNow(Optional.empty()))
+              .thenAcceptAsync(
+                  found ->
+                      waiting.result.completeAsync(() -> found.orElseGet(this::get), Runnable::run),
+                  Thread::startVirtualThread);
     }
   }
 

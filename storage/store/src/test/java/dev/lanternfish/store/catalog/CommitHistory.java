@@ -1,13 +1,13 @@
 package dev.lanternfish.store.catalog;
 
-import java.time.Instant;
-import java.time.Duration;
-import com.google.common.collect.Comparators;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.base.Splitter;
+import com.google.common.collect.Comparators;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

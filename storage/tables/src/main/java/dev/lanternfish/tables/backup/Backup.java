@@ -1,8 +1,5 @@
 package dev.lanternfish.tables.backup;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.TreeSet;
-import java.util.Collections;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
 import com.google.common.collect.Sets;
@@ -18,6 +15,7 @@ import dev.lanternfish.tables.Retention;
 import dev.lanternfish.tables.iceberg.FileNames;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -26,6 +24,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -153,7 +153,8 @@ public final class Backup {
   private boolean isOvertaken() {
     CatalogSnapshot newest = source.newestCatalog();
     Set<String> uncopied = Sets.difference(layout.namedBy(source.catalog()), held.keySet());
-    return layout.retires(newest, source.catalog()) || !layout.namedBy(newest).containsAll(uncopied);
+    return layout.retires(newest, source.catalog())
+        || !layout.namedBy(newest).containsAll(uncopied);
   }
 
   private String addVersion(CatalogSnapshot version) {

@@ -1,7 +1,5 @@
 package dev.lanternfish.tables.iceberg;
 
-import org.apache.iceberg.ContentFile;
-import java.util.function.Consumer;
 import static com.google.common.base.Preconditions.checkState;
 import static java.util.Objects.requireNonNull;
 
@@ -21,7 +19,9 @@ import dev.lanternfish.tables.spi.Split;
 import dev.lanternfish.tables.spi.WrittenFile;
 import io.trino.spi.connector.SourcePage;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.apache.iceberg.ContentFile;
 import org.apache.iceberg.ContentFileParser;
 
 /**
@@ -34,8 +34,8 @@ public record FileMerger(
     PostingsFiles postings,
     TableScanner scanner) {
   /**
-   * @param checkAwaited throws unless the task's snapshot is still held. Otherwise a VACUUM may have
-   *     erased rows that the new file has
+   * @param checkAwaited throws unless the task's snapshot is still held. Otherwise a VACUUM may
+   *     have erased rows that the new file has
    * @param discard takes the location of a file that was written, and will not be returned
    */
   @SuppressWarnings("ThreadPriorityCheck")

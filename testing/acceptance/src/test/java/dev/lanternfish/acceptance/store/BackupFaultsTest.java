@@ -1,10 +1,5 @@
 package dev.lanternfish.acceptance.store;
 
-import java.lang.reflect.InvocationTargetException;
-import com.google.common.io.MoreFiles;
-import java.io.IOException;
-import dev.lanternfish.catalog.Keyspace;
-import dev.lanternfish.catalog.Edit;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -14,12 +9,15 @@ import com.google.common.collect.Iterables;
 import com.google.common.collect.Maps;
 import com.google.common.hash.HashCode;
 import com.google.common.hash.Hashing;
+import com.google.common.io.MoreFiles;
 import com.google.common.reflect.Reflection;
 import com.google.errorprone.annotations.CanIgnoreReturnValue;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.acceptance.coordinator.SqlAssertions;
 import dev.lanternfish.calls.answers.AnswerFiles;
 import dev.lanternfish.calls.answers.SyntheticAnswers;
+import dev.lanternfish.catalog.Edit;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.engine.job.JobRestore;
@@ -36,6 +34,8 @@ import dev.lanternfish.tables.backup.Backup;
 import dev.lanternfish.tables.backup.BackupLayout;
 import dev.lanternfish.tables.backup.Restore;
 import dev.lanternfish.tables.backup.Verification;
+import java.io.IOException;
+import java.lang.reflect.InvocationTargetException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -203,7 +203,9 @@ class BackupFaultsTest {
     }
 
     store.replace(run, sound);
-    assertThat(keys(backedUp(backup), "answers/")).contains(run).doesNotContainAnyElementsOf(copies);
+    assertThat(keys(backedUp(backup), "answers/"))
+        .contains(run)
+        .doesNotContainAnyElementsOf(copies);
   }
 
   @ParameterizedTest
@@ -280,8 +282,7 @@ class BackupFaultsTest {
     CatalogSnapshot catalog = new Catalog(store).snapshot();
 
     for (boolean upgraded : List.of(false, true)) {
-      var turnover =
-          new BackupLayout.Turnover(backup, catalog, upgraded, gone, gone, Set.of());
+      var turnover = new BackupLayout.Turnover(backup, catalog, upgraded, gone, gone, Set.of());
       assertThat(StoreLayout.CURRENT.unaccountedFor(turnover)).hasSize(upgraded ? 0 : 1);
     }
 
@@ -297,8 +298,7 @@ class BackupFaultsTest {
                   .putPOJO("lifetime", AnswerLifetime.of(Duration.ofDays(90))));
     }
     var raised =
-        new BackupLayout.Turnover(
-            backup, catalog.with(recorded), true, gone, gone, Set.of());
+        new BackupLayout.Turnover(backup, catalog.with(recorded), true, gone, gone, Set.of());
     assertThat(StoreLayout.CURRENT.unaccountedFor(raised)).isEqualTo(gone);
   }
 
