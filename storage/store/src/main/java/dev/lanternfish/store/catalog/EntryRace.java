@@ -101,16 +101,16 @@ final class EntryRace {
   /**
    * Returns what follows the base, which may be a rival's entry.
    *
+   * @param wins is completed as soon as it is known whether the entry has its number
    * @throws SqlException 08007 if that is unknown. After any other, the entry was not stored
    */
-  Won race(CatalogSnapshot base, Entry entry) {
+  Won race(CatalogSnapshot base, Entry entry, CompletableFuture<Boolean> wins) {
     record Race(Entry winner, @Nullable Won own) {}
-    var wins = new CompletableFuture<Boolean>();
     try {
       Race race =
           writes.write(
               () -> {
-                reader.awaitLookAhead();
+                reader.beforeSending();
                 Supplier<Optional<Heads>> beside = readHeadsBeside(base, wins);
                 Entry winner = decide(base.version() + 1, entry, false);
                 boolean own = winner.id().equals(entry.id());
@@ -123,8 +123,6 @@ final class EntryRace {
     } catch (RuntimeException | Error e) {
       settleBeforeReading(base.version() + 1);
       throw unknownOutcome(SqlException.from(e).getMessage(), e);
-    } finally {
-      wins.complete(false);
     }
   }
 

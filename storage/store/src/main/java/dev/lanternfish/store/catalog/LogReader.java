@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LogReader {
   private static final int ONE_AT_A_TIME = 4;
+  private static final int ROUND_TRIPS_TO_WIN = 4;
 
   /** A read or commit that is overruled more often has met damage, and no race. */
   static final int MOST_RIVALS = 8;
@@ -52,7 +53,12 @@ final class LogReader {
   /** When the store last showed this process which version is the newest, or null. */
   private volatile @Nullable Long confirmedAt;
 
+  /** The entry that this process is about to send, or null. */
+  private volatile @Nullable Upcoming upcoming;
+
   private volatile CompletableFuture<?> lastLookAhead = CompletableFuture.completedFuture(null);
+
+  private record Upcoming(long number, CompletableFuture<Boolean> wins) {}
 
   record Raise(long version, @Nullable Instant at) {}
 
@@ -107,11 +113,16 @@ final class LogReader {
     if (!store.isRemote() || !isDurable(known) || isBehindHead(known)) {
       return false;
     }
-    CompletableFuture<Optional<Entry>> next =
-        CompletableFuture.supplyAsync(
-            () -> log.read(known.version() + 1), Thread::startVirtualThread);
-    lastLookAhead = next;
     try {
+      if (upcoming instanceof Upcoming own && own.number() == known.version() + 1 && !own.wins().isDone()) {
+        // If that wins, there was no entry when this read began.
+        if (headsAt(known).isEmpty()) {
+          return false;
+        }
+        roundTrips.clock().await(own.wins(), roundTrips.times(ROUND_TRIPS_TO_WIN, Duration.ZERO));
+        return own.wins().getNow(false) || lookAhead(known).get().isEmpty();
+      }
+      CompletableFuture<Optional<Entry>> next = lookAhead(known);
       return headsAt(known).isPresent() && next.get().isEmpty();
     } catch (ExecutionException e) {
       return requireClear(SqlException.from(e.getCause() instanceof Throwable cause ? cause : e));
@@ -121,6 +132,14 @@ final class LogReader {
       Thread.currentThread().interrupt();
       throw StoreException.unclear("interrupted while reading the catalog", e);
     }
+  }
+
+  private CompletableFuture<Optional<Entry>> lookAhead(CatalogSnapshot known) {
+    CompletableFuture<Optional<Entry>> next =
+        CompletableFuture.supplyAsync(
+            () -> log.read(known.version() + 1), Thread::startVirtualThread);
+    lastLookAhead = next;
+    return next;
   }
 
   /** A store that does not answer would not answer the full read either. */
@@ -148,10 +167,16 @@ final class LogReader {
   }
 
   /**
-   * Waits briefly for a read of the next entry's key. A distributed MinIO makes a write sleep for
-   * 250 ms or more if it meets one.
+   * Keeps reads off the key of an entry that is about to be sent. A distributed MinIO makes a write
+   * sleep for 250 ms or more if it meets one.
    */
-  void awaitLookAhead() {
+  void expectEntry(long number, CompletableFuture<Boolean> wins) {
+    upcoming = new Upcoming(number, wins);
+  }
+
+  /** Waits briefly for a read of that key. The entry's win proves nothing to a later read. */
+  void beforeSending() {
+    upcoming = null;
     roundTrips.clock().await(lastLookAhead, roundTrips.times(2, Duration.ZERO));
   }
 

@@ -1,5 +1,6 @@
 package dev.lanternfish.store.catalog;
 
+import java.util.concurrent.CompletableFuture;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.store.ObjectStore;
@@ -121,6 +122,7 @@ final class LogWriter {
       SqlException error = SqlException.from(e);
       verdict = new Failed(round.sent ? EntryRace.unknownOutcome(error.getMessage(), e) : error);
     }
+    round.wins.complete(false);
     for (Proposer member : members.reversed()) {
       if (member.hear(round.leftOut.getOrDefault(member, verdict))) {
         waiting.addFirst(member);
@@ -136,6 +138,7 @@ final class LogWriter {
     private final Map<Proposer, Verdict> leftOut = new HashMap<>();
     private final List<UUID> proposals = new ArrayList<>();
     private final Map<String, List<JsonNode>> additions = new LinkedHashMap<>();
+    private final CompletableFuture<Boolean> wins = new CompletableFuture<>();
     private Change changes = Change.NONE;
     private boolean needsEntry;
     private boolean sent;
@@ -157,6 +160,7 @@ final class LogWriter {
       if (changes.isEmpty() && additions.isEmpty() && !needsEntry) {
         return proposals.isEmpty() || isNewest(base) ? new Stands(base) : new Again();
       }
+      reader.expectEntry(base.version() + 1, wins);
       if (!combine(base)) {
         return new Again();
       }
@@ -171,7 +175,7 @@ final class LogWriter {
               .entryAfter(base, changes.and(StoreIdentity.recordWriter(base, writer)))
               .holding(proposals);
       sent = true;
-      EntryRace.Won won = races.race(base, entry);
+      EntryRace.Won won = races.race(base, entry, wins);
       if (announce instanceof Consumer<CatalogSnapshot> colleagues) {
         colleagues.accept(won.catalog());
       }
