@@ -1,5 +1,6 @@
 package dev.lanternfish.acceptance.store;
 
+import dev.lanternfish.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -141,6 +142,14 @@ class BackupFaultsTest {
     Restore.run(backup, store, StoreLayout.CURRENT, JobRestore::pauseAll);
 
     verifyNamesAMissingRecordOfAModelsVectors();
+  }
+
+  @Test
+  @KnownBug(value = "Z6039", failure = "Expecting actual not to be empty")
+  void verifyNoticesAnswersThatVanishWithTheirManifest() {
+    keys(store, "answers/").forEach(store::delete);
+
+    assertThat(problems(store)).isNotEmpty();
   }
 
   @Test
