@@ -11,6 +11,6 @@ A drop also listed all relations three times for each table, and all jobs' pins 
 **Fix.** A view applies each write once. A drop finds the views, policies, pins and released columns of all its relations in one pass each, and a transaction finds a table's change by a hash.
 Jobs are saved, handed over and taken over 200 to a commit, so others' commits come in between. They used to be taken over one to a commit (Z6254).
 
-The test counts the bytes that a thread allocates, for 60 keys or tables and for 600. NUMBERS
+The test counts the bytes that a thread allocates, for 60 keys or tables and for 600.
 
 **Cost.** None is known. One statement is still one entry, so others wait for as long as its edit takes.

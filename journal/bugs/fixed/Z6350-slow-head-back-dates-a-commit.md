@@ -13,6 +13,7 @@ The simulation has the rule: a commit's time follows the start of every read tha
 
 **What failed.** Always asking for the key held up the entry's write, which waits for such a read. The simulated feed fell to 1,460 commits, under its floor of 1,500.
 
-**Cost.** A read that meets an append waits for its entry, up to a round trip more. NUMBERS
+**Cost.** A read that meets an append waits for its entry, up to a round trip more. The simulated feed makes as many commits as before: 1,724 and 1,712 on two seeds.
+On the simulated store that locks keys, with a leader lost, the median read stayed at 0.19 s, and the longest rose from 4.8 and 3.5 s to 9.3 and 6.9 s. The new rule fails on 0.6.0 at its third seed.
 
 **Left.** A store that wrongly denies a new entry can still make a read miss it, until the first head is written. Dating a commit between the two heads would close that, but they could then no longer be compared for equality.

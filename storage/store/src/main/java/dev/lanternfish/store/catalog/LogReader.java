@@ -114,7 +114,9 @@ final class LogReader {
       return false;
     }
     try {
-      if (upcoming instanceof Upcoming own && own.number() == known.version() + 1 && !own.wins().isDone()) {
+      if (upcoming instanceof Upcoming own
+          && own.number() == known.version() + 1
+          && !own.wins().isDone()) {
         // If that wins, there was no entry when this read began.
         if (headsAt(known).isEmpty()) {
           return false;

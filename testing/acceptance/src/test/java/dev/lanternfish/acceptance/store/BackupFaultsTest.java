@@ -1,6 +1,5 @@
 package dev.lanternfish.acceptance.store;
 
-import dev.lanternfish.knownbugs.KnownBug;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
@@ -22,6 +21,7 @@ import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.core.model.AnswerLifetime;
 import dev.lanternfish.engine.job.JobRestore;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.server.StoreLayout;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
