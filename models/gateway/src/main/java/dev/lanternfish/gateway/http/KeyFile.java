@@ -62,8 +62,9 @@ final class KeyFile {
   }
 
   private synchronized void note(String key, int status) {
-    if (status == 200 && key.equals(choose(null))) {
+    if (status == 200 && key.equals(newest)) {
       accepted = key;
+      refused = null;
     } else if (status == 401 && key.equals(accepted)) {
       accepted = null;
     } else if (mayRefuseKey(status) && key.equals(accepted)) {

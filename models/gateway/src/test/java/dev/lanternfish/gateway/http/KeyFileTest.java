@@ -6,6 +6,7 @@ import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
 import java.net.URI;
 import java.time.Duration;
+import java.util.Random;
 import java.util.UUID;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,27 @@ class KeyFileTest {
     isSentAgainAfter("old", 400);
 
     assertThat(keys.choose("new")).isEqualTo("old");
+  }
+
+  /** Refusals come sooner than answers. */
+  @Test
+  void anyAnswerToTheNewKeyEndsTheDoubtThatRefusedRowsRaised() {
+    Random random = new Random(6940);
+    for (int change = 0; change < 200; change++) {
+      String former = keys.choose(null);
+      String key = "key " + change;
+      isSentAgainAfter(former, 200);
+      keys.choose(key);
+      for (int reply = random.nextInt(6); reply > 0; reply--) {
+        isSentAgainAfter(random.nextBoolean() ? key : former, random.nextBoolean() ? 400 : 403);
+      }
+
+      isSentAgainAfter(key, 200);
+      isSentAgainAfter(former, 200);
+
+      assertThat(keys.choose(key)).isEqualTo(key);
+      assertThat(isSentAgainAfter(former, 403)).isTrue();
+    }
   }
 
   private boolean isSentAgainAfter(String key, int status) {

@@ -10,6 +10,7 @@ import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.StagedOutsideWrite;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.Kind;
 import dev.lanternfish.core.type.SqlType;
@@ -22,6 +23,7 @@ import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Query;
+import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.ColumnLineage;
 import dev.lanternfish.sql.BoundStatement;
 import dev.lanternfish.sql.statement.DataStatement;
@@ -73,7 +75,11 @@ final class CatalogWrites {
     WriteTarget writeTarget = target.writeTarget();
     // A job that waits for a model would leave a night's worth of small files.
     boolean slow = scope.tracked().isJob() && !new ColumnLineage(bound.query()).calls().isEmpty();
-    Query rows = slow ? StagedRows.of(scope, bound.query()) : bound.query();
+    Query query =
+        new Query(
+            bound.query().rel(),
+            bound.query().outputs().stream().map(CatalogWrites::unpadded).toList());
+    Query rows = slow ? StagedRows.of(scope, query) : query;
     List<WrittenFile> files = new Queries(scope).write(rows, writeTarget);
     IcebergAppend append = target.append(files, scope.tracked().id());
     // A job keeps the snapshot of its SUBMIT, so running it again would not help.
@@ -128,6 +134,16 @@ final class CatalogWrites {
         .await(
             targets.stage(
                 catalog, ((RelationEntry.Outside) table.body()).name(), columns, options));
+  }
+
+  /** A lake's table does not remember that a column was char(n), so its padding would count. */
+  private static Term unpadded(Term value) {
+    boolean isArray = value.type().kind() == Kind.ARRAY;
+    if ((isArray ? value.type().elementType() : value.type()).kind() != Kind.CHAR) {
+      return value;
+    }
+    SqlType text = isArray ? SqlType.arrayOf(SqlType.TEXT) : SqlType.TEXT;
+    return new Term.Special(Expr.Form.CAST, List.of(value), text);
   }
 
   /** Our own tables keep these as strings and bytes, which no other engine could compute with. */

@@ -56,6 +56,21 @@ final class PostgresSession implements AutoCloseable {
       SET LOCAL max_parallel_workers_per_gather = 0; SET LOCAL jit = off;
       SET LOCAL synchronize_seqscans = off""";
 
+  /**
+   * The driver's login overrides the date style of the user and the database, in which views and
+   * row policies are meant to run. This restores its order. The driver needs the output to be ISO.
+   */
+  private static final String DATE_ORDER =
+      """
+      SELECT set_config('datestyle', CASE WHEN style ~* 'ymd' THEN 'YMD'
+          WHEN style ~* 'mdy|us|noneuro' THEN 'MDY' WHEN style ~* 'dmy|euro|german' THEN 'DMY'
+          ELSE 'ISO' END, true)
+      FROM (SELECT style FROM pg_db_role_setting, unnest(setconfig) style
+            WHERE style ILIKE 'datestyle=%'
+              AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
+              AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
+            ORDER BY setrole DESC, setdatabase DESC LIMIT 1) strongest""";
+
   interface RowReader<T> {
     T read(ResultSet row) throws SQLException;
   }
@@ -103,7 +118,7 @@ final class PostgresSession implements AutoCloseable {
             : "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT %s; SET LOCAL lock_timeout = '3s'"
                 .formatted(SqlText.literal(snapshot));
     try (Statement statement = opened.createStatement()) {
-      statement.execute(begin + "; " + SETTINGS);
+      statement.execute(String.join("; ", begin, SETTINGS, DATE_ORDER));
     }
     // A query that finds few rows may rightly be silent for long.
     opened.setNetworkTimeout(Runnable::run, 0);

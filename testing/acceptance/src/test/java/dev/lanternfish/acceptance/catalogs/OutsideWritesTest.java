@@ -117,6 +117,25 @@ class OutsideWritesTest {
   }
 
   @Test
+  void aNewTableGetsTheValuesThatAnInsertWouldGiveIt() throws Exception {
+    String query =
+        """
+        SELECT n, code::char(8) AS code, ARRAY[code::char(5), NULL] AS codes, (code || ' ')::varchar(9) AS spaced,
+               code::name AS named, n::smallint AS small, jsonb_build_object('n', code) AS doc
+        FROM (SELECT n, nullif(left(md5(n::text), n % 5), '') AS code FROM generate_series(1, 50) n) codes""";
+    admin.run("CREATE TABLE lake.support.padded AS " + query);
+    admin.run("CREATE TABLE lake.support.unpadded AS " + query + " WITH NO DATA");
+    admin.run("INSERT INTO lake.support.unpadded " + query);
+
+    assertThat(rows("TABLE lake.support.padded ORDER BY n"))
+        .isEqualTo(rows("TABLE lake.support.unpadded ORDER BY n"));
+    assertThat(
+            admin.number(
+                "SELECT min(n) FROM lake.support.padded WHERE code = 'c' AND codes[1] = 'c'"))
+        .isEqualTo(1);
+  }
+
+  @Test
   void pyicebergReadsEachTypeAndPrunesByOurPartitions() throws Exception {
     String query =
         """

@@ -30,8 +30,10 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -603,6 +605,52 @@ class PostgresCatalogTest {
       server.run("ALTER DATABASE postgres RESET ALL; ALTER USER reader RESET ALL");
       server.run("ALTER SYSTEM RESET timezone");
       reloadServer();
+    }
+  }
+
+  @Test
+  void aViewReadsDatesInTheOrderThatItsServerGivesOurUser() throws Exception {
+    server.run("CREATE VIEW due AS SELECT written::date FROM (VALUES ('03/04/05')) v (written)");
+    List<String> places =
+        List.of("DATABASE postgres", "USER reader", "USER reader IN DATABASE postgres", "USER ALL");
+    List<String> styles =
+        List.of(
+            "ISO, DMY", "YMD", "SQL, MDY", "German", "German, US", "European", "NonEuro", "SQL");
+    Map<String, String> dates = new HashMap<>();
+    for (String style : styles) {
+      String read = "pg_temp.due_" + dates.size();
+      server.run(
+          "CREATE FUNCTION %s() RETURNS text LANGUAGE sql SET datestyle = '%s' AS $$ SELECT to_char(written, 'YYYY-MM-DD') FROM due $$"
+              .formatted(read, style));
+      dates.put(style, CatalogChecks.rows(server, "SELECT " + read + "()"));
+    }
+    assertThat(dates.values()).contains("2005-04-03", "2003-04-05", "2005-03-04");
+    Random random = new Random(6921);
+    Map<String, String> given = new HashMap<>();
+    try (Sql session = cluster.connect()) {
+      for (int step = 0; step < 24; step++) {
+        String place = places.get(random.nextInt(places.size()));
+        if (given.remove(place) != null) {
+          server.run("ALTER %s RESET datestyle".formatted(place));
+        } else {
+          given.put(place, styles.get(random.nextInt(styles.size())));
+          server.run("ALTER %s SET datestyle = '%s'".formatted(place, given.get(place)));
+        }
+        String style =
+            Stream.of(2, 1, 0, 3)
+                .map(rank -> given.get(places.get(rank)))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElse("SQL");
+
+        assertThat(CatalogChecks.rows(session, "TABLE ops.public.due"))
+            .as("%s", given)
+            .isEqualTo(dates.get(style));
+      }
+    } finally {
+      for (String place : places) {
+        server.run("ALTER %s RESET datestyle".formatted(place));
+      }
     }
   }
 
