@@ -3,6 +3,7 @@ package dev.lanternfish.engine.job;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
+import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
@@ -93,6 +94,7 @@ final class JobSnapshots {
     SqlTransaction first = services.beginAt(job.catalogVersion());
     work.readEarlierFrom(first);
     work.hideColumnsAddedTo(target(job, first));
+    showFirstAccess(key(requireNonNull(job.moves()).table()), first, work);
     for (RelationEntry source : sources(job, first.catalog())) {
       if (source.body() instanceof RelationEntry.Stored) {
         work.show(source, first.table(source));
@@ -100,6 +102,15 @@ final class JobSnapshots {
         work.show(source);
       }
     }
+  }
+
+  /** The target's owner and policies choose its rows, so they are sources too. */
+  private static void showFirstAccess(String target, SqlTransaction first, SqlTransaction work) {
+    Access then = first.catalog().require(Keyspace.RELATIONS, target).access();
+    work.catalog()
+        .get(Keyspace.RELATIONS, target)
+        .filter(now -> !now.access().equals(then))
+        .ifPresent(now -> work.show(now.withAccess(then)));
   }
 
   /** Empty if the job reads one snapshot. */

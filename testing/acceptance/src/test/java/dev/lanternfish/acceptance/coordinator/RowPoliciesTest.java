@@ -40,6 +40,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
@@ -459,6 +460,32 @@ class RowPoliciesTest {
         .map(List::getFirst)
         .containsExactly("4", "6", "8", "10");
     assertThat(count(admin, "t WHERE spare = 1")).isEqualTo(100);
+  }
+
+  /** Z6901. Without the other writer, each job changes the 50 rows that it saw at SUBMIT. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          CREATE POLICY more ON t USING (true)        | DELETE FROM t WHERE @ <> ''
+          ALTER TABLE t DISABLE ROW LEVEL SECURITY    | UPDATE t SET body = @
+          ALTER TABLE t OWNER TO ana                  | MERGE INTO t USING (SELECT 1) s ON true WHEN MATCHED THEN UPDATE SET body = @
+          ALTER TABLE t ADD wide bool DEFAULT true; CREATE POLICY more ON t USING (wide) | UPDATE t SET body = @
+          """)
+  void aRacedJobKeepsThePoliciesOfItsSubmit(String widening, String write) throws Exception {
+    ana.run(
+        "SET max_model_calls = 0; SUBMIT JOB widened AS "
+            + write.replace("@", "ai_summarize('" + schema + " ' || id)"));
+    assertFails(ana, "WAIT FOR JOB widened", "53400");
+    admin.run(widening);
+    admin.run("UPDATE t SET spare = 1 WHERE id = 2");
+    ana.run("RESET max_model_calls; RESUME JOB widened");
+    ana.run("WAIT FOR JOB widened");
+    ana.run("DROP JOB widened");
+
+    assertThat(admin.rows("SELECT region, count(*) FROM t WHERE body = 'text ' || id GROUP BY 1"))
+        .containsExactly(List.of("us", "50"));
   }
 
   @Test
