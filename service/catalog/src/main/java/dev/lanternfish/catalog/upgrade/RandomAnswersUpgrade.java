@@ -3,12 +3,14 @@ package dev.lanternfish.catalog.upgrade;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.catalog.Keyspace;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RelationEntry.EarlierKeys;
 import dev.lanternfish.catalog.RelationEntry.FilesKnownByName;
 import dev.lanternfish.catalog.ViewGeneration;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.sql.parse.SqlParser;
 import dev.lanternfish.sql.statement.DataStatement;
+import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
 import dev.lanternfish.store.catalog.Change;
 import java.time.Instant;
@@ -27,6 +29,9 @@ public final class RandomAnswersUpgrade {
   /** The query ids of the jobs that were unfinished, as an array. */
   public static final String EARLIER_JOBS = "upgrade/jobs-with-earlier-keys";
 
+  /** The same for the upgrade to format 6. */
+  public static final String JOBS_OF_FORMAT_5 = "upgrade/jobs-of-format-5";
+
   private static final String ANSWERS = "view-answers/";
 
   /** 0.5.0 left this in a view that had no key of 0.4.0 any more. */
@@ -34,15 +39,25 @@ public final class RandomAnswersUpgrade {
 
   private RandomAnswersUpgrade() {}
 
+  static Change noteJobsOfFormat5(CatalogSnapshot old) {
+    return note(JOBS_OF_FORMAT_5, unfinishedJobs(old));
+  }
+
+  private static List<ObjectNode> unfinishedJobs(CatalogSnapshot old) {
+    return old.list("job/", ObjectNode.class).values().stream()
+        .filter(job -> !job.path("state").asText().equals("COMMITTED"))
+        .toList();
+  }
+
+  private static Change note(String key, List<ObjectNode> jobs) {
+    return jobs.isEmpty()
+        ? Change.NONE
+        : Change.NONE.put(key, jobs.stream().map(job -> job.get("queryId")).toList());
+  }
+
   static Change changeOf(CatalogSnapshot old) {
-    List<ObjectNode> jobs =
-        old.list("job/", ObjectNode.class).values().stream()
-            .filter(job -> !job.path("state").asText().equals("COMMITTED"))
-            .toList();
-    Change change =
-        jobs.isEmpty()
-            ? Change.NONE
-            : Change.NONE.put(EARLIER_JOBS, jobs.stream().map(job -> job.get("queryId")).toList());
+    List<ObjectNode> jobs = unfinishedJobs(old);
+    Change change = note(EARLIER_JOBS, jobs);
     Map<Long, ObjectNode> generations = new HashMap<>();
     for (var stored : old.list(ANSWERS, ObjectNode.class).entrySet()) {
       ViewGeneration generation = generationOf(stored.getValue(), jobs, old);
@@ -77,7 +92,7 @@ public final class RandomAnswersUpgrade {
     String view = answers.get("view").asText();
     Instant claimed = Json.MAPPER.convertValue(answers.get("claimed"), Instant.class);
     return jobs.stream()
-        .filter(job -> viewMadeBy(job, old).filter(name -> view.endsWith("/" + name)).isPresent())
+        .filter(job -> viewMadeBy(job, old).filter(name -> isNameOf(name, view)).isPresent())
         .findFirst()
         .map(
             job ->
@@ -89,22 +104,53 @@ public final class RandomAnswersUpgrade {
                     job.get("queryId").asText(),
                     null,
                     keysOf(answers, null)))
-        .orElseGet(() -> taken(id, view, claimed));
+        .orElseGet(
+            () ->
+                // A job's bookmark has no jobs, and the job must be able to take its generation
+                // there.
+                taken(id, view, claimed)
+                    .in(
+                        isInUse(id, old)
+                            ? ViewGeneration.State.TAKEN
+                            : ViewGeneration.State.CLOSED));
+  }
+
+  private static boolean isInUse(long id, CatalogSnapshot old) {
+    return old.list(Keyspace.RELATIONS.key(""), ObjectNode.class).values().stream()
+        .anyMatch(entry -> entry.at("/body/view/answers").asLong() == id);
+  }
+
+  private static boolean isNameOf(QualifiedName name, String view) {
+    return name.schema() == null
+        ? view.endsWith("/" + name.name())
+        : view.equals(RelationEntry.key(name));
   }
 
   private static ViewGeneration taken(long id, String view, Instant used) {
     return new ViewGeneration(id, view, ViewGeneration.State.TAKEN, used, "", null, null);
   }
 
-  private static Optional<String> viewMadeBy(ObjectNode job, CatalogSnapshot old) {
+  /** Its schema is null if the job did not record where it makes the view. */
+  private static Optional<QualifiedName> viewMadeBy(ObjectNode job, CatalogSnapshot old) {
     return old.get("job-definition/" + job.get("name").asText(), ObjectNode.class)
-        .map(definition -> definition.get("sql").asText())
-        .filter(sql -> SqlParser.words(sql).contains("materialized"))
+        .filter(
+            definition -> SqlParser.words(definition.get("sql").asText()).contains("materialized"))
         .map(
-            sql ->
-                SqlParser.parse(sql).getFirst() instanceof DataStatement.CreateMaterializedView made
-                    ? made.name().name()
+            definition ->
+                SqlParser.parse(definition.get("sql").asText()).getFirst()
+                        instanceof DataStatement.CreateMaterializedView made
+                    ? inItsSchema(made.name(), definition)
                     : null);
+  }
+
+  private static QualifiedName inItsSchema(QualifiedName written, ObjectNode definition) {
+    return definition
+        .at("/meanings/names")
+        .valueStream()
+        .filter(meaning -> meaning.path("use").asText().equals("CREATION"))
+        .map(meaning -> new QualifiedName(meaning.get("schema").asText(), written.name()))
+        .findFirst()
+        .orElse(written);
   }
 
   /** Before format 3, a random answer belonged to one refresh, and no later one can find it. */

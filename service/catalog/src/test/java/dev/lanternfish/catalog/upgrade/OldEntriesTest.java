@@ -91,8 +91,35 @@ class OldEntriesTest {
             ViewGeneration::statement,
             ViewGeneration::earlierKeys)
         .containsExactlyInAnyOrder(
-            tuple(-1L, ViewGeneration.State.TAKEN, "", null),
+            tuple(-1L, ViewGeneration.State.CLOSED, "", null),
             tuple(-2L, ViewGeneration.State.CLOSED, "q", new EarlierKeys(3, null)));
+  }
+
+  @Test
+  void jobsThatBeginViewsOfOneNameInTwoSchemasEachGetTheirOwnAnswers() {
+    String answers = "{'view': '%s/v', 'generation': %d, 'claimed': '2027-01-01T00:00:00Z'}";
+    List<String> schemas = List.of("apac", "emea", "live");
+    schemas.forEach(
+        each ->
+            put(
+                "view-answers/" + each + "/v",
+                answers.formatted(each, -1 - schemas.indexOf(each))));
+    put(Keyspace.RELATIONS.key("live/v"), "{'body': {'view': {'answers': -3}}}");
+    put("job/a", "{'name': 'a', 'queryId': 'qa', 'state': 'FAILED'}");
+    put("job-definition/a", "{'sql': 'CREATE MATERIALIZED VIEW apac.v AS SELECT 1'}");
+    put("job/e", "{'name': 'e', 'queryId': 'qe', 'state': 'FAILED'}");
+    put(
+        "job-definition/e",
+        "{'sql': 'CREATE MATERIALIZED VIEW v AS SELECT 1', 'meanings': {'names': [{'use': 'CREATION', 'schema': 'emea'}]}}");
+
+    var upgraded = new CatalogView(catalog.with(RandomAnswersUpgrade.changeOf(catalog)));
+
+    assertThat(upgraded.list(ViewGeneration.KEYSPACE))
+        .extracting(ViewGeneration::id, ViewGeneration::state, ViewGeneration::statement)
+        .containsExactlyInAnyOrder(
+            tuple(-1L, ViewGeneration.State.CLOSED, "qa"),
+            tuple(-2L, ViewGeneration.State.CLOSED, "qe"),
+            tuple(-3L, ViewGeneration.State.TAKEN, ""));
   }
 
   /** Two views of 0.4.0 that were made under one name, of which 0.5.0 has refreshed the first. */
