@@ -1,7 +1,9 @@
 package dev.lanternfish.calls.answers;
 
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.SqlException;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -24,6 +26,11 @@ public interface AnswerDisk extends AutoCloseable {
 
     /** Reads from the store for a worker that cannot. */
     CompletableFuture<RelayedReads.Found> readFor(RelayedReads.Wanted wanted);
+
+    /** An error that names a missing or damaged file, if that may be why a key was not found. */
+    default Optional<SqlException> lossOf(CallKey key) {
+      return Optional.empty();
+    }
 
     void close();
   }

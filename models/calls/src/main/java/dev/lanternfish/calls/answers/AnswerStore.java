@@ -9,12 +9,16 @@ import dev.lanternfish.calls.wire.Loop;
 import dev.lanternfish.calls.wire.Texts;
 import dev.lanternfish.cluster.Membership;
 import dev.lanternfish.core.Spool;
+import dev.lanternfish.core.SqlException;
+import dev.lanternfish.net.Method;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.store.ObjectStore;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -37,6 +41,10 @@ public final class AnswerStore implements AutoCloseable {
   /** The worker's loop, and its ways to the others. */
   public record Node(Loop loop, Flusher flusher, Rpc rpc, Detours detours, Membership membership) {}
 
+  /** Has a worker upload its answers at once, and returns when the store has them. */
+  public static final Method<Boolean, Void> UPLOAD =
+      new Method<>("answers.upload", Boolean.class, Void.class, Duration.ofMinutes(5));
+
   private static final long UPLOAD_POLL_NANOS = 50_000_000;
 
   final Node node;
@@ -52,6 +60,10 @@ public final class AnswerStore implements AutoCloseable {
   /** Completes once all that was flushed is on the disk and on another worker. */
   private CompletableFuture<Void> replicated = completedFuture(null);
 
+  /** Whether an irreplaceable answer has been put since the last upload that was awaited. */
+  private boolean hasIrreplaceablePuts;
+
+  private CompletableFuture<Void> irreplaceableUploaded = completedFuture(null);
   private int unflushedPuts;
   private int indexGeneration;
 
@@ -76,6 +88,10 @@ public final class AnswerStore implements AutoCloseable {
             this::adopt);
     handleClaims(node.detours(), node.loop());
     handleReads(node.rpc(), node.loop());
+    node.rpc()
+        .handle(
+            UPLOAD,
+            (_, _) -> completedFuture(true).thenComposeAsync(_ -> uploadAll(), node.loop()));
   }
 
   private void handleClaims(Detours rpc, Loop loop) {
@@ -129,6 +145,17 @@ public final class AnswerStore implements AutoCloseable {
 
   public void lookUp(CacheNamespace namespace, Lookup lookup) {
     open(namespace).lookUp(lookup);
+  }
+
+  /**
+   * After a miss, an error that names the missing or damaged file which may have had the key. The
+   * next look-up then tries that file again.
+   */
+  public Optional<SqlException> lossOf(CacheNamespace namespace, CallKey key) {
+    OpenNamespace open = open(namespace);
+    Optional<SqlException> loss = open.reader.lossOf(key);
+    loss.ifPresent(_ -> open.gate.unload(Segment.allShards()));
+    return loss;
   }
 
   /**
@@ -203,6 +230,24 @@ public final class AnswerStore implements AutoCloseable {
     var done = new CompletableFuture<Void>();
     replicate().thenRun(() -> awaitUpload(node.loop().nanos(), done));
     return done;
+  }
+
+  /** Notes that the last put was of a view's random answer, which must never be bought twice. */
+  public void noteIrreplaceablePut() {
+    hasIrreplaceablePuts = true;
+  }
+
+  /** As {@link #uploaded}, for only those puts. */
+  public CompletableFuture<Void> irreplaceableUploaded() {
+    if (hasIrreplaceablePuts) {
+      hasIrreplaceablePuts = false;
+      irreplaceableUploaded = uploadAll();
+    }
+    return irreplaceableUploaded;
+  }
+
+  private CompletableFuture<Void> uploadAll() {
+    return replicate().thenCompose(_ -> uploadNow());
   }
 
   private CompletableFuture<Void> uploadNow() {

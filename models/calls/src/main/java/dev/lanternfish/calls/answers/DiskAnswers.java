@@ -289,6 +289,11 @@ public final class DiskAnswers implements AnswerDisk {
     }
 
     @Override
+    public Optional<SqlException> lossOf(CallKey key) {
+      return runs.of(id).losses.of(key);
+    }
+
+    @Override
     public CompletableFuture<RelayedReads.Found> readFor(RelayedReads.Wanted wanted) {
       return CompletableFuture.supplyAsync(
           () -> {

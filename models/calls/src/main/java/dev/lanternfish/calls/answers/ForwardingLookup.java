@@ -32,6 +32,11 @@ abstract class ForwardingLookup implements Lookup {
   }
 
   @Override
+  public boolean isIrreplaceable() {
+    return lookup.isIrreplaceable();
+  }
+
+  @Override
   public boolean needsNewest(Stored stored) {
     return lookup.needsNewest(stored);
   }

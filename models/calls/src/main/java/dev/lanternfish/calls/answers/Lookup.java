@@ -24,6 +24,11 @@ public interface Lookup {
     return false;
   }
 
+  /** Whether its answer must never be bought twice, as a view's random one. */
+  default boolean isIrreplaceable() {
+    return false;
+  }
+
   /** Whether this answer would spare it a call. */
   default boolean accepts(Stored stored) {
     return true;

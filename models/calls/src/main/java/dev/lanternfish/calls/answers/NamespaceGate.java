@@ -171,7 +171,11 @@ final class NamespaceGate {
     int shard = lookup.key().shard();
     if (loaded.get(shard)) {
       next.accept(lookup);
-    } else if (load != null && load.rounds > 0 && lenders.cover(shard)) {
+    } else if (load != null
+        && load.rounds > 0
+        && lenders.cover(shard)
+        && !lookup.isIrreplaceable()) {
+      // A lender does not say whether its miss is due to a lost file.
       next.accept(new Borrowing(lookup, load));
     } else if (load != null && load.hopeless) {
       if (load.lacksOnlyUnreadable && !load.shards.get(shard)) {

@@ -68,6 +68,8 @@ final class Runs implements AutoCloseable {
   /** Held during a load. A namespace has a loader for each of its gateways. */
   final Object loading = new Object();
 
+  final Losses losses = new Losses();
+
   private final ObjectStore store;
   private final long namespace;
   private final RunCache cache;
@@ -311,7 +313,7 @@ final class Runs implements AutoCloseable {
     }
   }
 
-  private static Map<CallKey, Stored> read(
+  private Map<CallKey, Stored> read(
       View view, Set<CallKey> keys, Map<CallKey, Stored> known, RunCache.Slots slots) {
     ListMultimap<RunReader, CallKey> wanted = ArrayListMultimap.create();
     for (CallKey key : keys) {
@@ -330,7 +332,11 @@ final class Runs implements AutoCloseable {
                     each.getValue(),
                     slots,
                     entry -> found.merge(entry.key(), entry.stored(), Stored::orNewer),
-                    (key, newestMillis) -> lost.merge(key, newestMillis, Math::max)));
+                    (key, newestMillis) -> {
+                      lost.merge(key, newestMillis, Math::max);
+                      losses.noteUnread(
+                          key, StoreException.damaged(store.uri(each.getKey().file.key()), null));
+                    }));
     lost.forEach(
         (key, newestMillis) -> found.merge(key, Stored.lost(newestMillis), Stored::orNewer));
     return found;

@@ -51,8 +51,10 @@ final class SegmentLoader implements NamespaceGate.Loader {
   /**
    * @param pairs each fingerprint's bits and time, packed, since many reads wait at once
    * @param answers their answers if those are few, so that no look-up reads the segment again
+   * @param isWhole false if damage may have cost some
    */
-  private record Read(Segment.Name segment, ImmutableLongArray pairs, List<Entry> answers) {}
+  private record Read(
+      AnswerFile file, ImmutableLongArray pairs, List<Entry> answers, boolean isWhole) {}
 
   private final ObjectStore store;
   private final LocalAnswers local;
@@ -205,11 +207,12 @@ final class SegmentLoader implements NamespaceGate.Loader {
       damaged.clear();
       absent.clear();
       unreadReplacements.keySet().retainAll(Lists.transform(unread, AnswerFile::name));
+      files.losses.retain(Set.copyOf(Lists.transform(listed, AnswerFile::name)));
       unread.stream()
           .gather(Gatherers.mapConcurrent(READS_AT_ONCE, each -> read(each, shards)))
           .flatMap(Optional::stream)
           .forEach(read -> add(read, shards, generation));
-      boolean lacksReplacements = !absent.isEmpty() && passOverMissing();
+      boolean lacksReplacements = !absent.isEmpty() && passOverMissing(shards);
       if (segmentsLeft.get() == 0) {
         if (absent.isEmpty()) {
           files.noteIndexed(manifest, shards);
@@ -229,10 +232,11 @@ final class SegmentLoader implements NamespaceGate.Loader {
   }
 
   /**
-   * Goes on without the missing segments of new answers, which are bought again. Says whether one
-   * of replacements is missing too. Only a file that the newest manifest still names is missing.
+   * Goes on without the missing segments of new answers, and notes them as {@link Losses}. Says
+   * whether one of replacements is missing too. Only a file that the newest manifest still names is
+   * missing.
    */
-  private boolean passOverMissing() {
+  private boolean passOverMissing(BitSet shards) {
     Manifest manifest = runs.of(namespace).refresh();
     if (Retirements.isMarked(store, namespace)) {
       segmentsLeft.addAndGet(-absent.size());
@@ -246,14 +250,19 @@ final class SegmentLoader implements NamespaceGate.Loader {
         } else {
           segmentsLeft.decrementAndGet();
         }
+        SqlException loss = StoreException.missing(store.uri(segment.key()));
+        noteLoss(segment, shards, loss);
         if (reported.add(segment.key())) {
-          LOG.warn(
-              "answers are missing: {}",
-              StoreException.missing(store.uri(segment.key())).getMessage());
+          LOG.warn("answers are missing: {}", loss.getMessage());
         }
       }
     }
     return lacksReplacements;
+  }
+
+  private void noteLoss(AnswerFile segment, BitSet shards, SqlException cause) {
+    BitSet unread = missing(shards, index.taken(namespace, segment.name()));
+    runs.of(namespace).losses.noteUnindexed(segment.name(), unread, cause);
   }
 
   private boolean isUnread(AnswerFile segment, BitSet shards) {
@@ -285,6 +294,7 @@ final class SegmentLoader implements NamespaceGate.Loader {
       lastFailure = String.valueOf(e.getMessage());
       if (SqlException.from(e).state() == SqlState.DATA_CORRUPTED) {
         damaged.add(segment.name());
+        noteLoss(segment, shards, SqlException.from(e));
       } else if (SqlException.from(e).state() == SqlState.UNDEFINED_FILE && !shards.isEmpty()) {
         absent.add(segment);
       }
@@ -301,13 +311,13 @@ final class SegmentLoader implements NamespaceGate.Loader {
     Consumer<List<Fingerprint>> pack =
         some -> some.forEach(each -> pairs.add(each.bits()).add(each.storedAtMillis()));
     Optional<List<Entry>> answers = reader.entriesIfFew(wanted);
-    if (answers.isPresent()) {
-      pack.accept(Lists.transform(answers.get(), Fingerprint::of));
-    } else if (!reader.fingerprints(wanted, pack) && segment.name().replaces()) {
+    answers.ifPresent(few -> pack.accept(Lists.transform(few, Fingerprint::of)));
+    boolean isWhole = answers.isPresent() || reader.fingerprints(wanted, pack);
+    if (!isWhole && segment.name().replaces()) {
       return Optional.empty();
     }
     return Optional.of(
-        new Read(segment.name(), pairs.build().trimmed(), answers.orElse(List.of())));
+        new Read(segment, pairs.build().trimmed(), answers.orElse(List.of()), isWhole));
   }
 
   private SqlException doubt(AnswerFile segment, SqlException cause) {
@@ -327,9 +337,16 @@ final class SegmentLoader implements NamespaceGate.Loader {
     for (int i = 0; i < read.pairs().length(); i += 2) {
       fingerprints.add(new Fingerprint(read.pairs().get(i), read.pairs().get(i + 1)));
     }
-    local.add(namespace, read.segment(), fingerprints);
-    local.restore(namespace, read.segment().series(), read.answers());
-    index.noteTaken(namespace, read.segment(), shards, generation);
+    Segment.Name segment = read.file().name();
+    local.add(namespace, segment, fingerprints);
+    local.restore(namespace, segment.series(), read.answers());
+    if (read.isWhole()) {
+      index.noteTaken(namespace, segment, shards, generation);
+      runs.of(namespace).losses.noteIndexed(segment, shards);
+    } else {
+      // Every load reads it again, so the loss is known after a restart, and ends with a repair.
+      noteLoss(read.file(), shards, StoreException.damaged(store.uri(read.file().key()), null));
+    }
     segmentsLeft.decrementAndGet();
   }
 

@@ -1,6 +1,8 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.calls.wire.CallKey;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
@@ -8,6 +10,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -79,8 +82,11 @@ final class SeriesReader {
     Map<CallKey, Stored> found = new HashMap<>();
     for (AnswerFile segment : segments) {
       if (segment.name().mayHoldAny(shards) && !areNewest(keys, found)) {
-        readSegment(
-            segment, shards, entries -> take(segment.name().series(), entries, keys, found));
+        readSegment(segment, shards, entries -> take(segment.name().series(), entries, keys, found))
+            .ifPresent(
+                loss ->
+                    Sets.difference(keys, found.keySet())
+                        .forEach(key -> runs().losses.noteUnread(key, loss)));
       }
     }
     // Where the newest answer is damaged, the series may still have the one that it replaced.
@@ -90,16 +96,20 @@ final class SeriesReader {
         .collect(Collectors.toMap(Entry::key, Entry::stored));
   }
 
-  /** The answers of a missing one are bought again. */
-  private void readSegment(AnswerFile segment, BitSet shards, Consumer<List<Entry>> reader) {
+  /** Returns an error that names it, if it is missing or damaged. */
+  private Optional<SqlException> readSegment(
+      AnswerFile segment, BitSet shards, Consumer<List<Entry>> reader) {
     try {
-      var _ = segment.read(store, file -> new SegmentReader(store, file).entries(shards, reader));
+      return segment.read(store, file -> new SegmentReader(store, file).entries(shards, reader))
+          ? Optional.empty()
+          : Optional.of(StoreException.damaged(store.uri(segment.key()), null));
     } catch (StoreException e) {
       if (e.state() != SqlState.UNDEFINED_FILE
           || !runs().refresh().names(segment.key())
           || !AnswerFile.isMissing(store, segment.key())) {
         throw e;
       }
+      return Optional.of(e);
     }
   }
 

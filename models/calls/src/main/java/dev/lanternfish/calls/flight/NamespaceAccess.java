@@ -10,12 +10,14 @@ import dev.lanternfish.calls.answers.Stored;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Frame;
 import dev.lanternfish.cluster.ShardAssignment;
+import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Question;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.gateway.provider.Result;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -110,6 +112,10 @@ final class NamespaceAccess implements PackVerdicts.Place {
     services.storage().lookUp(namespace, keys, listener);
   }
 
+  Optional<SqlException> lossOf(CallKey key) {
+    return services.storage().lossOf(namespace, key);
+  }
+
   void putAnswer(CallKey key, Result.Value value, int packCheck, long atMillis, Replaced replaced) {
     Stored old = replaced.on(namespace);
     // The newest answer wins everywhere, whatever the clock of the old one's worker said.
@@ -120,6 +126,9 @@ final class NamespaceAccess implements PackVerdicts.Place {
       services.storage().override(namespace, key, stored);
     } else {
       services.storage().put(namespace, key, stored);
+    }
+    if (model.isOfView() && !model.reuseAnswers()) {
+      services.storage().noteIrreplaceablePut();
     }
     replaced.note(namespace, stored);
   }

@@ -78,6 +78,7 @@ final class Search implements Lookup {
   private long unknownSince = Long.MAX_VALUE;
   private int outdatedBytes;
   private boolean mayHaveFailed = true;
+  private boolean hasMetLoss;
 
   Search(StatementAnswers answers, CallKey key, Question question, Reader reader) {
     this.answers = answers;
@@ -153,6 +154,9 @@ final class Search implements Lookup {
 
   @Override
   public void found(@Nullable Stored stored) {
+    if (stored == null && meetsLoss()) {
+      return;
+    }
     if (stored != null && !place.packVerdicts.isKnown(stored)) {
       place.packVerdicts.learn(stored, this);
       return;
@@ -164,6 +168,31 @@ final class Search implements Lookup {
     } else {
       testAgainstInput(stored, source);
     }
+  }
+
+  @Override
+  public boolean isIrreplaceable() {
+    return place == answers.own && !answers.model.reuseAnswers() && answers.mayFindOthers();
+  }
+
+  /**
+   * If a lost file may explain its miss, it looks again, in case that is restored, and then fails.
+   */
+  private boolean meetsLoss() {
+    if (!isIrreplaceable() || !(place.lossOf(key()).orElse(null) instanceof SqlException loss)) {
+      return false;
+    }
+    if (hasMetLoss) {
+      unreadable(
+          new SqlException(
+              loss.state(),
+              "cannot read a materialized view's random answers: %s; restore the file, or refresh under model_cache = 'off' to replace all its answers"
+                  .formatted(loss.getMessage())));
+    } else {
+      hasMetLoss = true;
+      start();
+    }
+    return true;
   }
 
   /** Markup is no sign of a thought if the input has it too. */
@@ -211,8 +240,12 @@ final class Search implements Lookup {
 
   @Override
   public void maybeLost() {
-    reader.replaced().note(place.namespace, Stored.UNKNOWN);
-    goOn(false);
+    if (!isIrreplaceable()) {
+      reader.replaced().note(place.namespace, Stored.UNKNOWN);
+      goOn(false);
+    } else if (!meetsLoss()) {
+      unknown();
+    }
   }
 
   /** Paying would replace an answer that rows have had, so a job waits, and a query for a while. */

@@ -105,7 +105,9 @@ public final class CentralTables {
           _ -> {
             String prefix = OutcomeStorage.prefix(null, namespace, epoch.id());
             return new OutcomeShardHost(
-                new Messages.HomeId(epoch.id(), rpc.self(), 0, namespace, prefix, 0), resources);
+                new Messages.HomeId(epoch.id(), rpc.self(), 0, namespace, prefix, 0),
+                resources,
+                () -> CompletableFuture.completedFuture(null));
           });
     }
 

@@ -119,7 +119,11 @@ public final class Homes {
     }
 
     OutcomeShardHost home(Messages.HomeId id) {
-      return homes.computeIfAbsent(id.id(), _ -> new OutcomeShardHost(id, services.resources()));
+      return homes.computeIfAbsent(
+          id.id(),
+          _ ->
+              new OutcomeShardHost(
+                  id, services.resources(), services.answers()::irreplaceableUploaded));
     }
 
     OutcomeShardHost take(Messages.Own grant) {

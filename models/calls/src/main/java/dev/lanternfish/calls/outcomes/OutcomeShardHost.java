@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -44,6 +45,9 @@ final class OutcomeShardHost {
   /** One for each of its own files that is complete. They end in order. */
   private final List<CompletableFuture<Void>> uploads = new ArrayList<>();
 
+  /** Work that has used a view's random answer is safe only once the stored answers have it too. */
+  private final Supplier<CompletableFuture<Void>> answersUploaded;
+
   private final BitSet shardsWithEntries = new BitSet();
 
   /** The prefixes of the series that it has loaded. */
@@ -58,7 +62,11 @@ final class OutcomeShardHost {
   private int uploaded;
   private long releasedInVersion;
 
-  OutcomeShardHost(Messages.HomeId id, HomeResources services) {
+  OutcomeShardHost(
+      Messages.HomeId id,
+      HomeResources services,
+      Supplier<CompletableFuture<Void>> answersUploaded) {
+    this.answersUploaded = answersUploaded;
     this.id = id;
     this.services = services;
     storage = services.storage().new Access(id.coordinator());
@@ -115,7 +123,10 @@ final class OutcomeShardHost {
       OutcomeFile file = files.get(growing);
       growing = -1;
       uploads.add(
-          uploadOf(uploads.size()).thenCompose(_ -> file.upload()).thenRun(() -> uploaded++));
+          uploadOf(uploads.size())
+              .thenCompose(_ -> answersUploaded.get())
+              .thenCompose(_ -> file.upload())
+              .thenRun(() -> uploaded++));
     }
   }
 

@@ -22,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.Callable;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -146,6 +147,35 @@ class AnswerStoreTest {
       assertThat(late.find(old)).isEmpty();
       assertThat(late.find(fresh)).hasSize(19);
       assertThat(late.find(others)).isEqualTo(others);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void eachAnswerThatDamageHasCostIsKnownForALoss(boolean compacted) {
+    // So many that a load reads only their fingerprints.
+    List<Entry> entries = samples.entries(300, 1000);
+    if (compacted) {
+      inARun(entries);
+    } else {
+      store.addSegment(entries);
+    }
+    String file = AnswerFile.list(store, "").getFirst().key();
+    byte[] whole = store.get(file).orElseThrow();
+    var random = new Random(1);
+    for (int round = 0; round < 4; round++) {
+      byte[] bytes = whole.clone();
+      bytes[random.nextInt(whole.length / 10, whole.length / 2)] ^= 1;
+      store.replace(file, bytes);
+      try (Worker worker = start("w" + round, LARGE_DISK)) {
+        List<Entry> lost = new ArrayList<>(entries);
+        lost.removeAll(worker.find(entries));
+
+        assertThat(lost)
+            .isNotEmpty()
+            .allSatisfy(
+                each -> assertThat(worker.lossOf(each).orElseThrow()).hasMessageContaining(file));
+      }
     }
   }
 

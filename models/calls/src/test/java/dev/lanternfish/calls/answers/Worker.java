@@ -186,6 +186,11 @@ final class Worker implements Membership, AutoCloseable {
             });
   }
 
+  /** What it says of an entry that it has not found. */
+  Optional<SqlException> lossOf(Entry entry) {
+    return CompletableFuture.supplyAsync(() -> answers.lossOf(NAMESPACE, entry.key()), loop).join();
+  }
+
   AnswerPage findPage(List<Entry> entries) {
     var page = new CompletableFuture<AnswerPage>();
     CallKey[] keys = entries.stream().map(Entry::key).toArray(CallKey[]::new);

@@ -4,12 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.io.MoreFiles;
+import com.google.common.io.RecursiveDeleteOption;
 import com.google.common.reflect.Reflection;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.calls.answers.SyntheticAnswers;
 import dev.lanternfish.cli.demo.OvernightJob;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cli.tickets.Tickets;
+import dev.lanternfish.cluster.Member;
 import dev.lanternfish.server.StoreLayout;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
@@ -26,6 +29,8 @@ import java.util.TreeMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each kind of stored file is damaged or removed while the cluster is down. */
 @Timeout(300)
@@ -33,6 +38,7 @@ class DamageTest {
   private static final List<String> TABLE_FILES = List.of(".parquet", "-m0", "-snap-", ".json");
   private static final String ASK =
       "SELECT n, ai_summarize('text ' || n) FROM generate_series(1, 50) n ORDER BY n";
+  private static final String RANDOM = ASK.replace("|| n)", "|| n, model => 'warm')");
 
   @AutoClose private final TestCluster cluster = TestCluster.start(1, 1).withModels(500);
   private final Path root = cluster.dir().resolve("store");
@@ -241,6 +247,58 @@ class DamageTest {
           .hasMessageContainingAll("CLEAR MODEL CACHE", "delete every .manifest");
       sql.run("CLEAR MODEL CACHE");
       assertThat(sql.rows(ASK)).hasSameSizeAs(answers);
+    }
+  }
+
+  private void wipeWorker() throws Exception {
+    LocalNode worker = cluster.nodes().nodes(Member.Role.WORKER).getFirst();
+    worker.kill();
+    MoreFiles.deleteRecursively(worker.dir(), RecursiveDeleteOption.ALLOW_INSECURE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "SUBMIT JOB j AS %s; WAIT FOR JOB j"})
+  void aViewsRandomAnswersOutliveTheWorkerThatHasJustBoughtThem(String way) throws Exception {
+    try (Sql sql = cluster.connect()) {
+      sql.run("CREATE MODEL warm WITH (gateway = 'main', temperature = 0.7)");
+      sql.run(way.formatted("CREATE MATERIALIZED VIEW v AS " + RANDOM));
+      wipeWorker();
+      cluster.nodes().up();
+
+      sql.run("SET max_model_calls = 0; REFRESH MATERIALIZED VIEW v");
+      assertThat(sql.number("SELECT count(ai_summarize) FROM v")).isEqualTo(50);
+    }
+  }
+
+  @Test
+  void aViewReplacesNoRandomAnswerWhoseFileIsLost() throws Exception {
+    String refresh = "REFRESH MATERIALIZED VIEW v";
+    List<List<String>> rows;
+    try (Sql sql = cluster.connect()) {
+      sql.run("CREATE MODEL warm WITH (gateway = 'main', temperature = 0.7)");
+      sql.run("CREATE MATERIALIZED VIEW v AS " + RANDOM);
+      rows = sql.rows("TABLE v ORDER BY n");
+    }
+    cluster.nodes().down();
+    String file =
+        store.list("answers/v1/").stream()
+            .max(Comparator.comparingLong(ObjectStore.Listed::size))
+            .orElseThrow()
+            .key();
+    byte[] whole = store.get(file).orElseThrow();
+
+    for (Harm harm : List.of(Harm.CUT, Harm.REMOVED)) {
+      harm(file, harm);
+      wipeWorker();
+      cluster.nodes().up();
+      try (Sql sql = cluster.connect()) {
+        sql.run("SET max_model_calls = 0");
+        assertThatThrownBy(() -> sql.run(refresh)).as("%s", harm).hasMessageContaining(file);
+        store.replace(file, whole);
+        sql.run(refresh);
+        assertThat(sql.rows("TABLE v ORDER BY n")).isEqualTo(rows);
+      }
+      cluster.nodes().down();
     }
   }
 
