@@ -1,7 +1,7 @@
 # The finders' scripts on 0.6.0
 
 An independent tester (a model) ran 150 of the 214 scripts at d7de4edc, mostly 11 to 13 at a time on 16 cores. The machine's load average was up to 200, and the result cache stayed on.
-In their first runs 922 checks held, and 67 failed. A script that stops early counts as one failure. **Two bugs are new:** [Z5920](bugs/Z5920-upgrade-replaces-a-stacked-views-answers.md) loses data, and Z5921 is described below.
+In their first runs 922 checks held, and 67 failed. A script that stops early counts as one failure. **Two bugs are new:** [Z5920](bugs/fixed/Z5920-upgrade-replaces-a-stacked-views-answers.md) loses data, and Z5921 is described below.
 
 Every script that is listed for lost data, a wrong answer or a leak ran. So did the four that show the finds on 0.5.0 (Z5000 to Z5002, and Z5100 to Z5111), and all their 62 checks held.
 

@@ -32,6 +32,7 @@ import dev.lanternfish.planner.estimate.DropUnreadEstimates;
 import dev.lanternfish.planner.estimate.EstimateSite;
 import dev.lanternfish.planner.estimate.NarrowStrata;
 import dev.lanternfish.planner.keys.EarlierKeys;
+import dev.lanternfish.planner.keys.KeyLayouts;
 import dev.lanternfish.planner.keys.KeyRandomAnswers;
 import dev.lanternfish.planner.lists.BreakListTies;
 import dev.lanternfish.planner.lists.CollectedLists;
@@ -85,6 +86,7 @@ import org.jspecify.annotations.Nullable;
  * @param smallRows the most rows that are not worth sharing out among the workers
  * @param candidatesFirst whether LIMITs take the form of {@link CandidatesFirst}
  * @param earlierKeys null unless an earlier release may have stored some of the random answers
+ * @param layouts what a view has made the keys of its random answers of
  */
 record Pipeline(
     StatementContext context,
@@ -92,16 +94,18 @@ record Pipeline(
     Demand demand,
     long smallRows,
     boolean candidatesFirst,
-    @Nullable EarlierKeys earlierKeys) {
+    @Nullable EarlierKeys earlierKeys,
+    KeyLayouts layouts) {
+  private static final String KEYING = "KeyRandomAnswers";
   private static final Pass PRUNE = withOutputs("NarrowShared.columns", NarrowShared::columns);
   private static final Pass PUSH_DOWN_FILTERS = each("PushDownFilters", PushDownFilters::apply);
 
   Pipeline(StatementContext context, Estimator estimator, Demand demand, long smallRows) {
-    this(context, estimator, demand, smallRows, false, null);
+    this(context, estimator, demand, smallRows, false, null, KeyLayouts.NONE);
   }
 
   Pipeline withCandidatesFirst() {
-    return new Pipeline(context, estimator, demand, smallRows, true, earlierKeys);
+    return new Pipeline(context, estimator, demand, smallRows, true, earlierKeys, layouts);
   }
 
   /**
@@ -113,6 +117,18 @@ record Pipeline(
       plans.add(run(Phase.values()[plans.size() - 1], plans.getLast()));
     }
     return plans;
+  }
+
+  /** Takes the bound query only as far as its random calls have their keys. */
+  Query untilKeyed(Query bound) {
+    Query plan = run(Phase.NORMALIZE, bound);
+    for (Pass pass : decorrelate()) {
+      plan = pass.rewrite().apply(plan);
+      if (pass.name().equals(KEYING)) {
+        break;
+      }
+    }
+    return plan;
   }
 
   Query run(Phase phase, Query input) {
@@ -199,11 +215,12 @@ record Pipeline(
         PUSH_DOWN_FILTERS,
         whole("CheckRowCounts", CheckRowCounts::apply),
         withOutputs(
-            "KeyRandomAnswers",
+            KEYING,
             (rel, outputs) ->
                 earlierKeys instanceof EarlierKeys.InPieces(boolean runs) && !runs
                     ? EarlierKeys.InPieces.withBlankKeys(rel)
-                    : KeyRandomAnswers.apply(rel, outputs, context.workload().job())),
+                    : layouts.apply(
+                        KeyRandomAnswers.apply(rel, outputs, context.workload().job()))),
         each("RaiseCostlyExists.laterals", RaiseCostlyExists::laterals),
         withDemand(
             "SubqueryByRow",

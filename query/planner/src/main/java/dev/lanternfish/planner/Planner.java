@@ -16,6 +16,7 @@ import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.calls.Demand;
+import dev.lanternfish.planner.calls.NumberTestedRandomAnswers;
 import dev.lanternfish.planner.calls.StoppedByLimits;
 import dev.lanternfish.planner.cost.BlindStatistics;
 import dev.lanternfish.planner.cost.Estimator;
@@ -31,6 +32,7 @@ import dev.lanternfish.planner.explain.StoredShares;
 import dev.lanternfish.planner.explain.UnstoppedSites;
 import dev.lanternfish.planner.keys.EarlierKeys;
 import dev.lanternfish.planner.keys.EarlierViewKeys;
+import dev.lanternfish.planner.keys.KeyLayouts;
 import dev.lanternfish.planner.physical.Annotations;
 import dev.lanternfish.planner.physical.PhysicalPlanner;
 import dev.lanternfish.planner.rewrite.PruneUnused;
@@ -70,15 +72,21 @@ public final class Planner {
   private final Environment environment;
   private final long smallRows;
   private final @Nullable EarlierKeys earlierKeys;
+  private final KeyLayouts layouts;
 
   public Planner(Environment environment) {
-    this(environment, SMALL_TABLE_ROWS, null);
+    this(environment, SMALL_TABLE_ROWS, null, KeyLayouts.NONE);
   }
 
-  private Planner(Environment environment, long smallRows, @Nullable EarlierKeys earlierKeys) {
+  private Planner(
+      Environment environment,
+      long smallRows,
+      @Nullable EarlierKeys earlierKeys,
+      KeyLayouts layouts) {
     this.environment = environment;
     this.smallRows = smallRows;
     this.earlierKeys = earlierKeys;
+    this.layouts = layouts;
   }
 
   public Estimator estimator() {
@@ -87,12 +95,23 @@ public final class Planner {
 
   /** Takes the most rows that are not worth sharing out among the workers. */
   public Planner withSmallTables(long rows) {
-    return new Planner(environment, rows, earlierKeys);
+    return new Planner(environment, rows, earlierKeys, layouts);
   }
 
   /** Its plans also look for random answers under these keys, unless they are null. */
   public Planner withEarlierKeys(@Nullable EarlierKeys keys) {
-    return new Planner(environment, smallRows, keys);
+    return new Planner(environment, smallRows, keys, layouts);
+  }
+
+  /** Its plans make the keys of random answers of these parts, where they can. */
+  public Planner withLayouts(KeyLayouts recorded) {
+    return new Planner(environment, smallRows, earlierKeys, recorded);
+  }
+
+  /** What the plan of a query would make the keys of its random answers of. */
+  public KeyLayouts layoutsOf(Query query, StatementContext context) {
+    var pipeline = new Pipeline(context, estimator(), Demand.ALL, smallRows, false, null, layouts);
+    return KeyLayouts.of(pipeline.untilKeyed(RankEnums.apply(withNamedOutputs(query, null))).rel());
   }
 
   /**
@@ -104,14 +123,20 @@ public final class Planner {
   public PlannedQuery plan(
       Query query, StatementContext context, @Nullable WriteTarget target, long rowLimit) {
     Demand demand = target == null ? Demand.ofClient(rowLimit) : Demand.ALL;
-    Query named = RankEnums.apply(withNamedOutputs(query, target));
+    Query named = RankEnums.apply(withNamedOutputs(NumberTestedRandomAnswers.apply(query), target));
     Function<StatisticsSource, PlannedQuery> planWith =
         statistics ->
             planForLimits(
                 named,
                 target,
                 new Pipeline(
-                    context, new Estimator(statistics), demand, smallRows, false, earlierKeys));
+                    context,
+                    new Estimator(statistics),
+                    demand,
+                    smallRows,
+                    false,
+                    earlierKeys,
+                    layouts));
     return SecretViews.areIn(named)
         ? planWith
             .apply(new BlindStatistics(environment))

@@ -134,6 +134,11 @@ public record RelationEntry(
           query, fresh, pieces, unfilled, null, reuse, null, questions, 0L, replacement);
     }
 
+    public Materialized withQuestions(List<ViewQuestion> asked) {
+      return new Materialized(
+          query, answers, pieces, unfilled, asker, reuse, earlierKeys, asked, paid, replacement);
+    }
+
     Materialized withQuery(View changed) {
       return with(changed, replacement);
     }

@@ -2,8 +2,10 @@ package dev.lanternfish.catalog;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.model.KeyPart;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.tables.TableName;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -32,8 +34,41 @@ public record ViewQuestion(
   /**
    * @param occurrence its number in the query's text
    * @param number the one in its answers' keys, which an earlier text may have given it
+   * @param call null if 0.6.0 made the refresh
+   * @param keys what the keys of its answers are made of. Null in that case too, and while some of
+   *     its answers have no key
    */
-  public record Draw(int occurrence, int number) {}
+  @JsonInclude(JsonInclude.Include.NON_NULL)
+  public record Draw(
+      int occurrence, int number, @Nullable RandomCall call, @Nullable List<List<KeyPart>> keys) {
+    public Draw withKeys(@Nullable List<List<KeyPart>> layouts) {
+      return new Draw(occurrence, number, call, layouts);
+    }
+  }
+
+  /**
+   * What tells a random call from the others of its view, however the query is written.
+   *
+   * @param model a hash of its function, and of the options of its model that decide an answer
+   * @param form a hash of its arguments, whichever columns they read
+   * @param inputs the stored columns that they read
+   * @param columns the view's columns that its answer reaches, through any expression
+   * @param rows a hash of the tables and conditions below it
+   * @param uses a hash of the expressions that it stands in
+   */
+  public record RandomCall(
+      String model,
+      String form,
+      List<String> inputs,
+      List<String> columns,
+      String rows,
+      String uses) {
+    public boolean asksLike(RandomCall other) {
+      return model.equals(other.model)
+          && form.equals(other.form)
+          && (inputs.equals(other.inputs) || !Collections.disjoint(inputs, other.inputs));
+    }
+  }
 
   /**
    * All that it takes to find its answers again.
@@ -60,7 +95,12 @@ public record ViewQuestion(
     return questions.stream()
         .flatMap(each -> Stream.ofNullable(each.kept))
         .map(Kept::table)
+        .distinct()
         .toList();
+  }
+
+  public ViewQuestion withDraw(Draw other) {
+    return new ViewQuestion(function, columns, written, identity, other, asked, kept);
   }
 
   public ViewQuestion keeping(@Nullable Kept answers) {

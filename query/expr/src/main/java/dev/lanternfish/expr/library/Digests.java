@@ -46,6 +46,11 @@ final class Digests {
         .addKernel("text_digests(bigint, text?...) bytea", onTexts(Digests::ofTexts))
         .seesNulls();
     library.add(
+        "origin_of_answer(T) bytea",
+        _ -> {
+          throw new IllegalStateException("only the planner knows whose an answer is");
+        });
+    library.add(
         "text_digest_at(bytea, bigint) bytea",
         row -> Slices.wrappedBuffer(row.bytes(0), row.integer(1) * HALF_DIGEST, HALF_DIGEST));
   }

@@ -43,6 +43,7 @@ public final class Functions {
           "likeness_sketch",
           "mean_interval",
           "nth_largest",
+          "origin_of_answer",
           "row_digest",
           "sample_draw",
           "sample_estimate",

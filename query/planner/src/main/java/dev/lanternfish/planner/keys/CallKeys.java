@@ -42,6 +42,7 @@ final class CallKeys {
   private final Rel node;
   private final List<Part> parts;
   private final List<OuterRow> outerRows;
+  private final Map<Term, Term> below;
   private final Map<Term, Term> calls;
 
   /**
@@ -53,6 +54,7 @@ final class CallKeys {
     this.node = node;
     this.parts = parts;
     this.outerRows = outerRows;
+    below = known;
     calls = new HashMap<>(known);
   }
 
@@ -178,9 +180,20 @@ final class CallKeys {
     return Terms.rewrite(
         term,
         part ->
-            part instanceof Term.ModelAnswer call && call.isRandom()
-                ? calls.computeIfAbsent(call, _ -> call.withRowKey(keyOf(call, origin)))
-                : part);
+            part instanceof Term.ModelAnswer call && call.isRandom() ? keyed(call, origin) : part);
+  }
+
+  /** A call with a subquery differs from its copy in a lower node, whose answer it must have. */
+  private Term keyed(Term.ModelAnswer call, List<Term> origin) {
+    List<Term> keys =
+        below.values().stream()
+            .map(Term.ModelAnswer.class::cast)
+            .filter(lower -> lower.occurrence() == call.occurrence() && call.occurrence() > 0)
+            .map(lower -> lower.rowKey().getFirst())
+            .distinct()
+            .toList();
+    Term key = keys.size() == 1 ? keys.getFirst() : keyOf(call, origin);
+    return calls.computeIfAbsent(call, _ -> call.withRowKey(key));
   }
 
   private static Term keyOf(Term.ModelAnswer call, List<Term> origin) {

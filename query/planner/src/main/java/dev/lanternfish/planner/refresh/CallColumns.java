@@ -6,6 +6,7 @@ import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Assignment;
 import dev.lanternfish.plan.logical.Query;
@@ -15,11 +16,13 @@ import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.ColumnLineage;
 import dev.lanternfish.planner.algebra.Logic;
+import dev.lanternfish.planner.algebra.QueryTerms;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import dev.lanternfish.planner.explain.CallText;
 import java.time.ZoneOffset;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -44,6 +47,7 @@ public final class CallColumns {
   private final Set<Variable> grouped = new HashSet<>();
 
   private final List<Term> texts;
+  private final boolean mayPadRows;
 
   public CallColumns(Query query) {
     this.query = query;
@@ -58,6 +62,9 @@ public final class CallColumns {
         definitions.putAll(Terms.definitions(compute.assignments()));
       }
     }
+    mayPadRows =
+        Rels.nodes(query.rel()).stream()
+            .anyMatch(node -> node instanceof Rel.Join join && join.kind() != JoinKind.INNER);
     texts =
         query.outputs().stream()
             .flatMap(output -> shownBy(output).stream())
@@ -73,7 +80,7 @@ public final class CallColumns {
    */
   public static CallColumns seeingThroughWith(Query query) {
     var asBound = new CallColumns(query);
-    Rel whole = new Rel.Compute(query.rel(), assigned(query.outputs()));
+    Rel whole = QueryTerms.withOutputs(query);
     List<Rel> relations = SharedQueries.relations(whole);
     if (relations.size() == 1
         || relations.stream().anyMatch(Rels::draws)
@@ -92,10 +99,6 @@ public final class CallColumns {
         .anyMatch(
             call ->
                 placeOf(call).isPresent() && other.columnsOf(call).size() < columnsOf(call).size());
-  }
-
-  static List<Assignment> assigned(List<Term> outputs) {
-    return outputs.stream().map(each -> Assignment.of("output", each)).toList();
   }
 
   private static Rel open(Rel rel, Multiset<SharedQuery> readings) {
@@ -182,10 +185,44 @@ public final class CallColumns {
     }
     // A node of its own computes it, so that no text is held for it while a call waits.
     Assignment digests =
-        Assignment.of("texts", digestsOf(texts.stream().map(Terms::orNull).toList(), salt));
+        Assignment.of("texts", digestsOf(texts.stream().map(this::whereAsked).toList(), salt));
     return new Query(
         new Rel.Compute(query.rel(), List.of(digests)),
         Stream.concat(query.outputs().stream(), Stream.of(digests.variable())).toList());
+  }
+
+  /**
+   * A text, or NULL in the rows that did not need it. A CASE or an outer join may spare a row the
+   * calls and casts that make its text, and then none of its columns shows an answer to that.
+   */
+  private Term whereAsked(Term text) {
+    List<Term> shown =
+        query.outputs().stream()
+            .filter(
+                output ->
+                    shownBy(output)
+                        .filter(this::canKeep)
+                        .map(this::textOf)
+                        .equals(Optional.of(text)))
+            .toList();
+    if (shown.stream().anyMatch(this::isAskedOfEveryRow) || isFreeToCompute(text)) {
+      return Terms.orNull(text);
+    }
+    Term isAnswered = Logic.or(shown.stream().map(Logic::isNull).map(Logic::not).toList());
+    return Logic.when(isAnswered, Terms.orNull(text));
+  }
+
+  private boolean isAskedOfEveryRow(Term output) {
+    return output instanceof Variable variable && definitions.get(variable) instanceof Term value
+        ? !mayPadRows && isAskedOfEveryRow(value)
+        : output instanceof Term.ModelAnswer;
+  }
+
+  /** Whether a text takes no call, and {@link Terms#orNull} catches all its errors. */
+  private boolean isFreeToCompute(Term text) {
+    return !Terms.hasCalls(text)
+        && !Terms.raisesPastTry(text)
+        && Collections.disjoint(Terms.variables(text), definitions.keySet());
   }
 
   static Term digestsOf(List<Term> texts, long salt) {

@@ -1,5 +1,7 @@
 package dev.lanternfish.planner.refresh;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
@@ -8,13 +10,11 @@ import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.algebra.Logic;
-import dev.lanternfish.planner.algebra.Rels;
-import dev.lanternfish.planner.algebra.SharedQueries;
+import dev.lanternfish.planner.algebra.QueryTerms;
 import dev.lanternfish.planner.algebra.Terms;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,45 +28,20 @@ import org.jspecify.annotations.Nullable;
  * </pre>
  *
  * @param tables by the written number of a call
+ * @param ofDraws by the number of a random call. Their digests are of a row and its question
  */
-public record KeptCalls(Map<Integer, ScanSource> tables, long salt) {
+public record KeptCalls(
+    Map<Integer, ScanSource> tables, Map<Integer, ScanSource> ofDraws, long salt) {
+  private static final Term NUMBER_IN_MARK = new Term.Literal(SqlType.TEXT, " (.+)");
   private static final Term KEPT = new Term.Literal(SqlType.TEXT, "kept");
 
   public Query apply(Query query) {
-    return tables.isEmpty() ? query : mapTerms(query, this::apply);
-  }
-
-  /** Changes the numbers of random calls, which are a part of their answers' keys. */
-  public static Query renumber(Query query, Map<Integer, Integer> numbers) {
-    return mapTerms(query, term -> renumber(term, numbers));
-  }
-
-  private static Term renumber(Term term, Map<Integer, Integer> numbers) {
-    return switch (mapParts(term, part -> renumber(part, numbers))) {
-      case Term.ModelAnswer call ->
-          call.withOccurrence(numbers.getOrDefault(call.occurrence(), call.occurrence()));
-      case Term other -> other;
-    };
-  }
-
-  private static Query mapTerms(Query query, UnaryOperator<Term> rule) {
-    var whole =
-        (Rel.Compute)
-            SharedQueries.everywhere(
-                new Rel.Compute(query.rel(), CallColumns.assigned(query.outputs())),
-                each -> Rels.rewrite(each, node -> Rels.mapTerms(node, rule)));
-    return new Query(whole.input(), whole.assignments().stream().map(Assignment::value).toList());
-  }
-
-  private static Term mapParts(Term term, UnaryOperator<Term> rule) {
-    return term instanceof Term.Subquery inner
-        ? new Term.Subquery(inner.kind(), inner.query(), rule.apply(inner.value()))
-        : term.mapArguments(rule);
+    return tables.isEmpty() && ofDraws.isEmpty() ? query : QueryTerms.map(query, this::apply);
   }
 
   private Term apply(Term term) {
     if (sourcedCall(term) instanceof Term.ModelAnswer call && isKept(call)) {
-      return Logic.choose(Logic.isNull(lookUp(call)), insideCalls(term), KEPT);
+      return Logic.choose(Logic.isNull(lookUp(call)), insideCalls(term), markOfKept(call));
     }
     return switch (term) {
       case Term.ModelError(Term.ModelAnswer call) when isKept(call) ->
@@ -74,8 +49,17 @@ public record KeptCalls(Map<Integer, ScanSource> tables, long salt) {
       case Term.ModelError _ -> insideCalls(term);
       case Term.ModelAnswer call when isKept(call) ->
           Logic.coalesce(lookUp(call), insideCalls(term));
-      default -> mapParts(term, this::apply);
+      default -> QueryTerms.mapParts(term, this::apply);
     };
+  }
+
+  private Term markOfKept(Term.ModelAnswer call) {
+    if (!call.model().logprobs() || !KeptTable.hasConfidences(requireNonNull(tableOf(call)))) {
+      return KEPT;
+    }
+    Term rated =
+        new Term.Call("||", List.of(KEPT, lookUp(call, KeptTable.CONFIDENCE)), SqlType.TEXT);
+    return Logic.coalesce(rated, KEPT);
   }
 
   /** Leaves the outermost calls of a term as they are. Their texts may be kept answers. */
@@ -84,7 +68,33 @@ public record KeptCalls(Map<Integer, ScanSource> tables, long salt) {
   }
 
   private boolean isKept(Term.ModelAnswer call) {
-    return tables.containsKey(call.written());
+    return tableOf(call) != null;
+  }
+
+  private @Nullable ScanSource tableOf(Term.ModelAnswer call) {
+    return call.isRandom() ? ofDraws.get(call.occurrence()) : tables.get(call.written());
+  }
+
+  /** Whether a query has {@code ai_confidence} of a call. */
+  public static boolean readsConfidence(Query query, Term.ModelAnswer call) {
+    List<Term> rated = new ArrayList<>();
+    var _ = QueryTerms.map(query, term -> noteRated(term, rated));
+    return rated.stream()
+        .anyMatch(
+            each ->
+                each instanceof Term.ModelAnswer other
+                    && other.written() == call.written()
+                    && other.occurrence() == call.occurrence());
+  }
+
+  private static Term noteRated(Term term, List<Term> rated) {
+    if (term instanceof Term.Call(String function, List<Term> arguments, _)
+        && function.equals("substring")
+        && arguments.getLast().equals(NUMBER_IN_MARK)
+        && sourcedCall(arguments.getFirst()) instanceof Term call) {
+      rated.add(call);
+    }
+    return QueryTerms.mapParts(term, part -> noteRated(part, rated));
   }
 
   /** The argument, if this is what the binder makes of {@code ai_source}. */
@@ -101,10 +111,17 @@ public record KeptCalls(Map<Integer, ScanSource> tables, long salt) {
   }
 
   private Term lookUp(Term.ModelAnswer call) {
-    Rel.Scan kept = ViewRows.scan(Objects.requireNonNull(tables.get(call.written())), List.of());
+    return lookUp(call, KeptTable.ANSWER);
+  }
+
+  private Term lookUp(Term.ModelAnswer call, int column) {
+    Rel.Scan kept = ViewRows.scan(requireNonNull(tableOf(call)), List.of());
     Assignment digest =
         Assignment.of(
-            "text", CallColumns.digestsOf(List.of(apply(call.arguments().getFirst())), salt));
+            "text",
+            call.isRandom()
+                ? ShownAnswers.digestOf((Term.ModelAnswer) insideCalls(call))
+                : CallColumns.digestsOf(List.of(apply(call.arguments().getFirst())), salt));
     return new Term.Let(
         digest.variable(),
         digest.value(),
@@ -112,6 +129,6 @@ public record KeptCalls(Map<Integer, ScanSource> tables, long salt) {
             Term.Subquery.Kind.SCALAR,
             new Rel.Filter(
                 kept, Logic.compare(kept.variables().getFirst(), "=", digest.variable())),
-            kept.variables().getLast()));
+            kept.variables().get(column)));
   }
 }

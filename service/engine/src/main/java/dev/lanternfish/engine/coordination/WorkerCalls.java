@@ -13,6 +13,7 @@ import dev.lanternfish.store.Requests;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
@@ -49,6 +50,26 @@ public record WorkerCalls(Rpc rpc, Membership membership) {
             return call(method, task, next, checkNotCancelled);
           }
         });
+  }
+
+  /** Blocks until each of these workers has replied. False if one has failed, or has left. */
+  public <T> boolean callAll(
+      Method<T, Void> method, T request, Set<Peer> workers, Runnable checkNotCancelled) {
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(
+            workers.stream()
+                .map(each -> rpc.call(each, method, request))
+                .toArray(CompletableFuture[]::new));
+    while (!all.handle((_, _) -> true)
+        .completeOnTimeout(false, LOOK_EVERY_MILLIS, MILLISECONDS)
+        .join()) {
+      checkNotCancelled.run();
+      List<Peer> members = membership.members().stream().map(Member::peer).toList();
+      if (!members.containsAll(workers)) {
+        return false;
+      }
+    }
+    return !all.isCompletedExceptionally();
   }
 
   /** In a new order each time, and without the slow ones unless all are. */

@@ -32,17 +32,23 @@ import org.jspecify.annotations.Nullable;
 record EarlierAnswers(StatementScope scope) {
   /** Null unless the statement is a job that an earlier release began. */
   @Nullable EarlierKeys ofJob() {
-    if (!scope.workload().job()) {
-      return null;
-    }
-    return scope
-        .services()
-        .catalog()
-        .cached()
-        .get(RandomAnswersUpgrade.EARLIER_JOBS, String[].class)
-        .filter(jobs -> List.of(jobs).contains(scope.tracked().id()))
-        .map(_ -> new EarlierKeys.OfJob())
-        .orElse(null);
+    return isJobIn(RandomAnswersUpgrade.EARLIER_JOBS) ? new EarlierKeys.OfJob() : null;
+  }
+
+  /** Such a job of a view has left no part out of its keys. */
+  boolean isJobOfFormat5() {
+    return isJobIn(RandomAnswersUpgrade.JOBS_OF_FORMAT_5);
+  }
+
+  private boolean isJobIn(String list) {
+    return scope.workload().job()
+        && scope
+            .services()
+            .catalog()
+            .cached()
+            .get(list, String[].class)
+            .filter(jobs -> List.of(jobs).contains(scope.tracked().id()))
+            .isPresent();
   }
 
   /**

@@ -15,7 +15,9 @@ import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.WriteTarget;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.planner.Planner;
 import dev.lanternfish.planner.keys.EarlierKeys;
+import dev.lanternfish.planner.keys.KeyLayouts;
 import dev.lanternfish.scheduler.CoordinatorRows;
 import dev.lanternfish.scheduler.Execution;
 import dev.lanternfish.scheduler.Submitter;
@@ -88,16 +90,27 @@ public record Executions(StatementScope scope, boolean learnsOrder) {
   /** The statement's record does not note this plan. */
   PlannedQuery planWith(
       @Nullable EarlierKeys keys, Query query, @Nullable WriteTarget target, long rowLimit) {
-    long smallRows = Long.parseLong(scope.caller().settings().get(Setting.SMALL_TABLE_ROWS));
     Query resolved = new SearchScores(scope).resolve(query);
+    KeyLayouts layouts =
+        scope.refresh() instanceof Refresh refresh ? refresh.layouts() : KeyLayouts.NONE;
     try (var _ = scope.tracked().cancellation()) {
-      return scope
-          .services()
-          .planner()
-          .withSmallTables(smallRows)
+      return planner(layouts)
           .withEarlierKeys(keys)
           .plan(resolved, scope.context(), target, rowLimit);
     }
+  }
+
+  /** What a view's query would make its keys of, if those were its last. */
+  KeyLayouts layoutsOf(Query query, KeyLayouts recorded) {
+    Query resolved = new SearchScores(scope).resolve(query);
+    try (var _ = scope.tracked().cancellation()) {
+      return planner(recorded).layoutsOf(resolved, scope.context());
+    }
+  }
+
+  private Planner planner(KeyLayouts layouts) {
+    long smallRows = Long.parseLong(scope.caller().settings().get(Setting.SMALL_TABLE_ROWS));
+    return scope.services().planner().withSmallTables(smallRows).withLayouts(layouts);
   }
 
   /**

@@ -13,7 +13,6 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.type.Column;
-import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.engine.query.ViewQuestions.Asking;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
@@ -28,6 +27,7 @@ import dev.lanternfish.tables.Transaction;
 import dev.lanternfish.tables.schema.TableColumn;
 import dev.lanternfish.tables.spi.WrittenFile;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -70,11 +70,15 @@ final class KeptAnswers {
   private final RelationEntry entry;
   private final RelationEntry.Materialized view;
   private final ViewQuestions questions;
+  private final RandomAnswers random;
   private final @Nullable Request request;
   private final List<ViewQuestion> before;
 
   /** By the written number of a call. */
   private final Map<Integer, ScanSource> tables = new HashMap<>();
+
+  /** By the number of a random call. */
+  private final Map<Integer, ScanSource> ofDraws = new HashMap<>();
 
   private final Map<Integer, Integer> firstAlike = new HashMap<>();
   private final List<ViewQuestion> after = new ArrayList<>();
@@ -86,22 +90,18 @@ final class KeptAnswers {
       StatementScope scope,
       RelationEntry entry,
       ViewQuestions questions,
+      RandomAnswers random,
       @Nullable Request request,
       boolean afresh) {
     this.scope = scope;
     this.entry = entry;
     this.questions = questions;
+    this.random = random;
     this.request = request;
     view = entry.materialized().orElseThrow();
     before = afresh ? List.of() : view.lastQuestions();
     if (request != null && afresh) {
       throw SqlException.unsupported("KEEP ANSWERS under model_cache = 'off', which keeps none,");
-    }
-    if (request != null && view.questions() == null) {
-      throw new SqlException(
-          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "KEEP ANSWERS needs to know what \"%s\" asked, which earlier releases did not record: refresh it once with its questions as they were"
-              .formatted(entry.name()));
     }
     // A job pins the tables that its check has looked up.
     view.keptTables().forEach(this::table);
@@ -113,13 +113,25 @@ final class KeptAnswers {
 
   /** Refuses what {@link #stage} would, as far as that shows without running a query. */
   void check() {
+    checkWithoutQuestions();
     if (request != null && questions.areWrittenOut()) {
       var _ = succeed(questions.find());
     }
   }
 
+  private void checkWithoutQuestions() {
+    if (request != null && view.questions() == null && !random.areAnyLost()) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "KEEP ANSWERS needs to know what \"%s\" asked, which earlier releases did not record: refresh it once with its questions as they were"
+              .formatted(entry.name()));
+    }
+    random.check();
+  }
+
   /** Stages the tables of this refresh, and returns the view's query over them. */
   Query stage() {
+    checkWithoutQuestions();
     List<Succession> all = succeed(questions.find());
     Set<Integer> changed =
         all.stream()
@@ -127,17 +139,17 @@ final class KeptAnswers {
             .flatMap(each -> each.now.uses().stream())
             .map(Term.ModelAnswer::written)
             .collect(Collectors.toSet());
-    // A changed call's text may be what an unchanged one keeps.
-    for (boolean hasChanged : List.of(false, true)) {
-      all.stream()
-          .filter(each -> each.hasChanged() == hasChanged)
-          .forEach(each -> stage(each, changed));
-    }
+    // A changed call's text may be what an unchanged one keeps, and a follower's what either does.
+    all.stream()
+        .sorted(
+            Comparator.comparing((Succession each) -> leaderOf(each, all).orElse(each).hasChanged())
+                .thenComparing(each -> leaderOf(each, all).isPresent()))
+        .forEach(each -> stage(each, changed, leaderOf(each, all).isPresent()));
     Set<TableName> used = new HashSet<>(ViewQuestion.tablesOf(after));
     view.keptTables().stream()
         .filter(table -> !used.contains(table))
         .forEach(table -> scope.transaction().changeTables().drop(table));
-    return new KeptCalls(tables, view.answers()).apply(questions.query());
+    return new KeptCalls(tables, ofDraws, view.answers()).apply(questions.query());
   }
 
   /** What the view is to remember, once that is done. */
@@ -151,7 +163,7 @@ final class KeptAnswers {
   }
 
   boolean holds(ScanSource source) {
-    return tables.containsValue(source);
+    return tables.containsValue(source) || ofDraws.containsValue(source);
   }
 
   private List<Succession> succeed(List<Asking> now) {
@@ -173,12 +185,35 @@ final class KeptAnswers {
       boolean isAnyGone =
           before.stream().anyMatch(old -> all.stream().noneMatch(each -> old.equals(each.earlier)));
       for (Succession each : all) {
-        if (each.earlier == null && (isAnyGone || each.now.question().columns().isEmpty())) {
+        boolean isUnknown =
+            each.now.question().columns().isEmpty() && leaderOf(each, all).isEmpty();
+        if (each.earlier == null && (isAnyGone || isUnknown)) {
           throw refusal(each, "is no column of unchanged name and function");
         }
       }
     }
     return all;
+  }
+
+  /**
+   * A text has one answer to a question, wherever the view asks it. So a use that has no kept
+   * answers of its own, or no column to pick them by, follows another use of its question.
+   */
+  private static Optional<Succession> leaderOf(Succession call, List<Succession> all) {
+    // Answers that a use has bought for itself stay its own.
+    boolean hasOwnAnswers = call.earlier != null && call.kept() == null;
+    if (call.now.question().draw() != null || leads(call) || hasOwnAnswers) {
+      return Optional.empty();
+    }
+    return all.stream()
+        .filter(other -> other.now.question().identity().equals(call.now.question().identity()))
+        .filter(other -> leads(other) || (call.kept() == null && other.kept() != null))
+        .findFirst();
+  }
+
+  private static boolean leads(Succession call) {
+    return call.hasChanged()
+        || (call.earlier != null && call.earlier.kept() != null && call.earlier.asked() != null);
   }
 
   private List<ViewQuestion> showingTheColumnsOf(ViewQuestion now) {
@@ -230,10 +265,25 @@ final class KeptAnswers {
         .shape();
   }
 
-  private void stage(Succession call, Set<Integer> changed) {
+  /**
+   * @param follows whether it takes what another use of its question keeps
+   */
+  private void stage(Succession call, Set<Integer> changed, boolean follows) {
+    if (call.now.question().draw() instanceof ViewQuestion.Draw draw) {
+      stageRandom(call.now, draw);
+      return;
+    }
     ViewQuestion.Kept kept = call.kept();
-    if (call.hasChanged() || (kept != null && request != null && request.picked != null)) {
+    if (follows) {
+      kept = keptForAlike(call.now.question());
+    } else if (call.hasChanged() || (kept != null && request != null && request.picked != null)) {
       kept = rewrite(call, changed).orElse(null);
+    }
+    if (kept != null && readsConfidence(call.now) && !hasConfidences(kept)) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "\"%s\" keeps earlier answers to %s that have no confidence: take that call out of ai_confidence, or refresh under model_cache = 'off' to ask about every row"
+              .formatted(entry.name(), call.now.question().function().sqlName()));
     }
     if (kept != null) {
       ScanSource source = table(kept.table()).source();
@@ -244,14 +294,55 @@ final class KeptAnswers {
     after.add(call.now.question().keeping(kept));
   }
 
+  private ViewQuestion.@Nullable Kept keptForAlike(ViewQuestion question) {
+    return after.stream()
+        .filter(other -> other.identity().equals(question.identity()))
+        .flatMap(other -> Stream.ofNullable(other.kept()))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private boolean hasConfidences(ViewQuestion.Kept kept) {
+    return KeptTable.hasConfidences(table(kept.table()).source());
+  }
+
+  private boolean readsConfidence(Asking now) {
+    return now.uses().stream().anyMatch(use -> KeptCalls.readsConfidence(questions.query(), use));
+  }
+
+  private void stageRandom(Asking now, ViewQuestion.Draw draw) {
+    Term.ModelAnswer call = now.uses().getFirst();
+    Optional<ViewQuestion.Kept> kept = random.keptFor(call);
+    if (random.isLost(call)) {
+      var rows = new KeptTable(call.type(), false);
+      rows.addAnswers(random.answersFromRows(call));
+      kept =
+          store(rows.query(_ -> Logic.TRUE), now.question(), "rows")
+              .map(table -> new ViewQuestion.Kept(table, List.of()));
+      if (kept.isEmpty()) {
+        random.requireNoneWanted(call);
+      }
+    }
+    kept.ifPresent(answers -> ofDraws.put(draw.number(), table(answers.table()).source()));
+    after.add(
+        now.question()
+            .withDraw(draw.withKeys(random.layouts().of(draw.number())))
+            .keeping(kept.orElse(null)));
+  }
+
   /** Empty if no text keeps its answer. */
   private Optional<ViewQuestion.Kept> rewrite(Succession call, Set<Integer> changed) {
     ViewQuestion earlier = requireNonNull(call.earlier);
     if (!(earlier.asked() instanceof ViewQuestion.Asked asked)) {
       throw refusal(call, "was no column at the last refresh, so that no row can pick its texts");
     }
-    SqlType type = earlier.function().resultType();
-    var rows = new KeptTable(type);
+    boolean hasConfidences =
+        Optional.ofNullable(earlier.kept()).stream().allMatch(this::hasConfidences)
+            && (!call.hasChanged() || modelOf(asked).logprobs());
+    if (!hasConfidences && readsConfidence(call.now)) {
+      throw refusal(call, "is in ai_confidence, and has earlier answers without one");
+    }
+    var rows = new KeptTable(earlier.function().resultType(), hasConfidences);
     List<String> models = new ArrayList<>();
     if (requireNonNull(request).picked instanceof Rel picked) {
       rows.leaveOut(picked, asked.place());
@@ -265,33 +356,39 @@ final class KeptAnswers {
       models.add(asked.model());
     }
     Query query = rows.query(call.hasChanged() ? validity(call) : _ -> Logic.TRUE);
+    return store(query, call.now.question(), "texts")
+        .map(table -> new ViewQuestion.Kept(table, models.stream().distinct().toList()));
+  }
 
+  /**
+   * Empty if the query has no rows.
+   *
+   * @param unit what each of its answers belongs to
+   */
+  private Optional<TableName> store(Query query, ViewQuestion question, String unit) {
     Transaction staged = scope.transaction().changeTables();
-    Table table =
-        staged.create(
-            freeName(),
-            TableColumn.of(List.of(new Column("text", SqlType.BYTEA), new Column("answer", type))),
-            Map.of());
+    Table table = staged.create(freeName(), TableColumn.of(KeptTable.columnsOf(query)), Map.of());
     List<WrittenFile> files =
         ScratchTables.inEachRun(
             scope.caller()::oncePerSnapshot,
-            table.name().name() + call.now.question().identity(),
+            table.name().name() + question.identity(),
             () -> new Queries(scope).writeStored(query, table.writeTarget()));
     long count = files.stream().mapToLong(WrittenFile::rows).sum();
     scope.remark(
-        "%d texts keep their earlier answers to %s"
+        "%d %s keep their earlier answers to %s"
             .formatted(
                 count,
-                call.now.question().columns().stream()
+                unit,
+                question.columns().stream()
                     .findFirst()
                     .map("\"%s\""::formatted)
-                    .orElse(earlier.function().sqlName())));
+                    .orElse(question.function().sqlName())));
     if (count == 0) {
       staged.drop(table.name());
       return Optional.empty();
     }
     staged.append(table.name(), files);
-    return Optional.of(new ViewQuestion.Kept(table.name(), models.stream().distinct().toList()));
+    return Optional.of(table.name());
   }
 
   /** No schema has the empty name. */
@@ -303,16 +400,10 @@ final class KeptAnswers {
         .orElseThrow();
   }
 
-  /** The rows have the answers that they show. Only the store has those that left a row out. */
+  /** The store has confidences, and the answers that left a row out. The rows have older texts. */
   private void addAnswers(
       KeptTable rows, Succession call, ViewQuestion.Asked asked, Set<Integer> changed) {
     ViewQuestion earlier = requireNonNull(call.earlier);
-    ScanSource stored = scope.transaction().table(entry).source();
-    List<String> columns = Lists.transform(stored.columns(), Column::name);
-    earlier.columns().stream()
-        .filter(name -> columns.contains(name) && !view.newColumns().contains(name))
-        .forEach(name -> rows.addShown(stored, columns.indexOf(name), asked.place()));
-
     Term.ModelAnswer now = call.now.uses().getFirst();
     Rel asking =
         questions
@@ -323,7 +414,7 @@ final class KeptAnswers {
     List<Term> question =
         Lists.transform(asked.arguments(), each -> new Term.Literal(each.type(), each.value()));
     rows.addStored(
-        new KeptCalls(tables, view.answers())
+        new KeptCalls(tables, ofDraws, view.answers())
             .apply(new Query(asking, List.of(questions.calls().textOf(now)))),
         text ->
             new Term.ModelAnswer(
@@ -333,6 +424,15 @@ final class KeptAnswers {
                 0,
                 null),
         view.answers());
+    // A text that has left the source is asked about if it returns, where its confidence is needed.
+    if (model.logprobs() && readsConfidence(call.now)) {
+      return;
+    }
+    ScanSource stored = scope.transaction().table(entry).source();
+    List<String> columns = Lists.transform(stored.columns(), Column::name);
+    earlier.columns().stream()
+        .filter(name -> columns.contains(name) && !view.newColumns().contains(name))
+        .forEach(name -> rows.addShown(stored, columns.indexOf(name), asked.place()));
   }
 
   /** The model as it was, with only the view's own answers. Its gateway is no part of those. */

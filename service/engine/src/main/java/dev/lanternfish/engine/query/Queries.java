@@ -191,6 +191,11 @@ public final class Queries {
     return files(collect(planToRun(query, target, Long.MAX_VALUE), Purpose.LOOK_UP));
   }
 
+  /** As {@link #collectAside}, with NULL for each answer that is not stored. */
+  List<List<@Nullable Object>> collectStored(Query query) {
+    return collect(planToRun(query, null, Long.MAX_VALUE), Purpose.LOOK_UP);
+  }
+
   List<List<@Nullable Object>> collect(PlannedQuery plan, Purpose purpose) {
     List<Page> pages = new ArrayList<>();
     executions.start(plan, Map.of(), purpose).forEach(pages::add);

@@ -6,6 +6,7 @@ import com.google.common.collect.Maps;
 import com.google.common.collect.Sets;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.ViewGeneration;
+import dev.lanternfish.catalog.ViewQuestion;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
@@ -24,6 +25,7 @@ import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.RecallSite;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.keys.EarlierKeys;
+import dev.lanternfish.planner.keys.KeyLayouts;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.CarryOver;
 import dev.lanternfish.scheduler.piece.Piece;
@@ -47,6 +49,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -64,6 +67,13 @@ public final class Refresh implements Submitter, CarryOver {
   private final BoundStatement.Rows bound;
   private final Supplier<Set<String>> present;
   private final KeptAnswers kept;
+  private final ViewQuestions questions;
+
+  /** Null while it is being made. */
+  private @Nullable RandomAnswers random;
+
+  /** Whether KEEP ANSWERS is given. */
+  private final boolean keeps;
 
   /** The query that runs, which may end with hidden columns, and take kept answers. */
   private Query query;
@@ -88,6 +98,10 @@ public final class Refresh implements Submitter, CarryOver {
   private final Supplier<Optional<String>> lineageWithoutKeys;
 
   private @Nullable RowRefresh running;
+
+  /** Null unless it is computing rows that may have random answers. */
+  private volatile @Nullable SavedAnswers saved;
+
   private String madeLineage = "";
   private List<Piece> made = List.of();
 
@@ -130,6 +144,7 @@ public final class Refresh implements Submitter, CarryOver {
       KeptAnswers.@Nullable Request keep) {
     this.entry = entry;
     this.newAnswers = newAnswers;
+    keeps = keep != null;
     view =
         entry
             .materialized()
@@ -172,10 +187,14 @@ public final class Refresh implements Submitter, CarryOver {
               .formatted(entry.name()));
     }
     // Earlier releases' random answers are found by the plans that those made.
-    boolean notesTexts = !isRandom || (view.earlierKeys() == null && !hasAnswersOnlyInPieces());
-    var questions = new ViewQuestions(scope, view, bound.query(), notesTexts);
+    boolean hadDigests = view.lastQuestions().stream().anyMatch(each -> each.asked() != null);
+    boolean notesTexts =
+        (!isRandom || (view.earlierKeys() == null && !hasAnswersOnlyInPieces()))
+            && (hadDigests || !hasReaderThatNeedsItsFiles());
+    questions = new ViewQuestions(scope, view, bound.query(), notesTexts);
     query = questions.query();
-    kept = new KeptAnswers(scope, entry, questions, keep, afresh);
+    random = new RandomAnswers(scope, entry, questions, keep, afresh);
+    kept = new KeptAnswers(scope, entry, questions, random, keep, afresh);
     earlierKeys =
         Suppliers.memoize(
             () ->
@@ -200,6 +219,96 @@ public final class Refresh implements Submitter, CarryOver {
                             table.writeTarget(),
                             Long.MAX_VALUE)
                         .plan()));
+    if (isRandom && !afresh && hasAnswersOnlyInRows()) {
+      random.areOnlyInRows();
+    }
+  }
+
+  /** Whether an earlier release left random answers where this refresh cannot find them. */
+  private boolean hasAnswersOnlyInRows() {
+    if (table.rows() == 0 || view.paid() != null) {
+      return false;
+    }
+    if (view.earlierKeys() != null) {
+      return view.questions() == null
+          && !canFindAll(
+              new Executions(scope).planWith(earlierKeys(), query, null, Long.MAX_VALUE));
+    }
+    if (last.get().holdRandomAnswers()) {
+      return keeps || !keepsAllPieces();
+    }
+    // A backup has no pieces, so nothing may be left to say that they held the answers.
+    return view.questions() == null
+        || (view.reuse() == RelationEntry.AnswerReuse.NOT_PROVED
+            && questions.draws().recordedLayouts().byCall().isEmpty()
+            && !files.exists(view.pieces()));
+  }
+
+  private static boolean canFindAll(PlannedQuery plan) {
+    return plan.plan().callSites().stream()
+        .filter(CallSite::isRandom)
+        .allMatch(CallSite::earlierKeys);
+  }
+
+  private boolean keepsAllPieces() {
+    DistributedPlan plan =
+        new Executions(scope)
+            .planWith(earlierKeys(), query, table.writeTarget(hiddenColumns()), Long.MAX_VALUE)
+            .plan();
+    Set<Long> units =
+        plan.fragments().stream()
+            .flatMap(fragment -> fragment.scan().stream())
+            .flatMap(scan -> scope.services().storage().splits(scan).stream())
+            .map(StageKey::unitId)
+            .collect(Collectors.toSet());
+    List<Piece> usable = lineageOf(plan).map(this::earlier).orElse(List.of());
+    return usable.size() == last.get().pieces().size()
+        && usable.stream().allMatch(piece -> units.containsAll(piece.units()));
+  }
+
+  /**
+   * 0.6.0 did not record what tells a view's random calls apart, or what their keys are made of.
+   * Only its query can say so, and that is about to be replaced.
+   */
+  public static void recordDraws(StatementScope outer, RelationEntry entry) {
+    RelationEntry.Materialized view = entry.materialized().orElseThrow();
+    if (view.replacement() != null
+        || outer.caller().settings().models().cache() == ModelSettings.Cache.OFF
+        || view.lastQuestions().stream()
+            .noneMatch(each -> each.draw() != null && each.draw().call() == null)) {
+      return;
+    }
+    List<ViewQuestion> described;
+    try {
+      described = new Refresh(outer, entry).describedQuestions();
+    } catch (SqlException _) {
+      // The refresh then refuses to replace the answers of a call that is still there.
+      outer.tracked().checkNotCancelled();
+      return;
+    }
+    outer.changeRelation(
+        entry,
+        latest ->
+            latest.withBody(
+                new RelationEntry.Stored(
+                    latest.materialized().orElseThrow().withQuestions(described))));
+  }
+
+  private List<ViewQuestion> describedQuestions() {
+    ViewDraws draws = questions.draws();
+    return view.lastQuestions().stream()
+        .map(
+            each ->
+                each.draw() instanceof ViewQuestion.Draw old
+                        && draws.numbers().containsValue(old.number())
+                        && !Objects.requireNonNull(random).areAnyLost()
+                    ? each.withDraw(draws.draw(old.number()).withKeys(layouts().of(old.number())))
+                    : each)
+        .toList();
+  }
+
+  KeyLayouts layouts() {
+    return random == null ? KeyLayouts.NONE : random.layouts();
   }
 
   /** The rows of another query are of no use, but its decisions may be. */
@@ -224,6 +333,7 @@ public final class Refresh implements Submitter, CarryOver {
   /** See {@link ViewFiles.Pieces#repeatable}. */
   private boolean hasAnswersOnlyInPieces() {
     return view.earlierKeys() == null
+        && !keeps
         && last.get().holdRandomAnswers()
         && EarlierAnswers.takesRandomAnswer(bound.query());
   }
@@ -233,12 +343,16 @@ public final class Refresh implements Submitter, CarryOver {
    * their pieces would all be bought again, in this view or in one that reads it.
    */
   private boolean mustKeepItsFiles() {
-    return hasAnswersOnlyInPieces()
-        || (!last.get().pieces().isEmpty()
-            && scope.catalog().dependents(entry).stream()
-                .flatMap(reader -> reader.materialized().stream())
-                .map(reader -> files.read(reader.pieces()))
-                .anyMatch(ViewFiles.Pieces::holdRandomAnswers));
+    return hasAnswersOnlyInPieces() || hasReaderThatNeedsItsFiles();
+  }
+
+  private boolean hasReaderThatNeedsItsFiles() {
+    return !last.get().pieces().isEmpty()
+        && scope.catalog().dependents(entry).stream()
+            .flatMap(reader -> reader.materialized().stream())
+            .filter(reader -> reader.paid() == null)
+            .map(reader -> files.read(reader.pieces()))
+            .anyMatch(ViewFiles.Pieces::holdRandomAnswers);
   }
 
   /**
@@ -256,7 +370,13 @@ public final class Refresh implements Submitter, CarryOver {
     RowRefresh.State state = null;
     if (withData) {
       query = kept.stage();
+      SavedAnswers answers =
+          EarlierAnswers.takesRandomAnswer(bound.query()) ? new SavedAnswers(scope) : null;
+      saved = answers;
       state = write().orElse(null);
+      if (answers != null) {
+        answers.await();
+      }
     } else if (!keepsRows) {
       keepOnly(List.of());
     }
@@ -277,11 +397,12 @@ public final class Refresh implements Submitter, CarryOver {
         new RelationEntry.Stored(
             withData
                 ? view.refreshed(
-                    key, scope.context().asker(), reuse, keys, kept.asked(), answersAdded())
+                    key, scope.context().asker(), reuse, keys, asked(repeatable), answersAdded())
                 : view.unfilled(key, reuse, keys));
     scope.changeRelation(
         entry,
         latest -> {
+          refuseIfReplaced(latest.materialized().orElseThrow());
           // Two refreshes that each added the new rows would add them twice.
           if (!Objects.equals(latest.materialized().orElseThrow().pieces(), view.pieces())) {
             throw new ConflictException(
@@ -297,6 +418,27 @@ public final class Refresh implements Submitter, CarryOver {
     long rows = scope.transaction().changeTables().table(table.name()).orElseThrow().rows();
     Provenances.record(scope, entry.qualifiedName(), bound.query(), rows);
     return rows;
+  }
+
+  /** To run again would ask the new query's questions, which WITH NO DATA has put off. */
+  private void refuseIfReplaced(RelationEntry.Materialized latest) {
+    if (latest.replacement() != null && !latest.query().sql().equals(view.query().sql())) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "materialized view \"%s\" was replaced WITH NO DATA during this refresh"
+              .formatted(entry.name()));
+    }
+  }
+
+  /** A call has no keys to record while some of its answers are only in pieces. */
+  private List<ViewQuestion> asked(boolean repeatable) {
+    return kept.asked().stream()
+        .map(
+            each ->
+                !repeatable && each.draw() instanceof ViewQuestion.Draw draw
+                    ? each.withDraw(draw.withKeys(null))
+                    : each)
+        .toList();
   }
 
   /** A first refresh has copied whatever it found stored. A later one may have found its own. */
@@ -494,6 +636,9 @@ public final class Refresh implements Submitter, CarryOver {
 
   @Override
   public void ended(Totals totals) {
+    if (totals.answers() > 0 && saved instanceof SavedAnswers answers) {
+      answers.planHasEnded();
+    }
     if (running != null) {
       running.ended(totals);
     }

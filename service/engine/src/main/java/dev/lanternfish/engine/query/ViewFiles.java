@@ -88,6 +88,10 @@ public final class ViewFiles {
     }
   }
 
+  boolean exists(@Nullable String key) {
+    return key != null && store.stat(key).isPresent();
+  }
+
   /** A log that nothing links, for a refresh that is no job. */
   PieceLog stage(String statement) {
     return new PieceLog(store, ROOT + statement + "/", 0, List.of(), _ -> {});

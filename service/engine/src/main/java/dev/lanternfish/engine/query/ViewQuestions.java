@@ -19,21 +19,20 @@ import dev.lanternfish.core.model.Question;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.planner.PlannedQuery;
+import dev.lanternfish.planner.algebra.QueryTerms;
+import dev.lanternfish.planner.calls.NumberTestedRandomAnswers;
 import dev.lanternfish.planner.refresh.CallColumns;
 import dev.lanternfish.planner.refresh.ConstantQuestions;
-import dev.lanternfish.planner.refresh.KeptCalls;
 import dev.lanternfish.planner.rewrite.FoldConstants;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -53,8 +52,7 @@ final class ViewQuestions {
   private final boolean notesTexts;
   private final Supplier<ConstantQuestions> constants;
 
-  /** For each random call's number in its keys, its number in the query's text. */
-  private final Map<Integer, Integer> occurrences = new HashMap<>();
+  private final ViewDraws draws;
 
   /**
    * @param notesTexts false if the plan must stay what an earlier release made it
@@ -64,61 +62,22 @@ final class ViewQuestions {
     this.scope = scope;
     this.view = view;
     this.notesTexts = notesTexts;
-    CallColumns asBound = CallColumns.seeingThroughWith(bound);
-    Map<Integer, Integer> numbers = numbersOfDraws(asBound);
-    numbers.forEach((occurrence, number) -> occurrences.put(number, occurrence));
+    CallColumns asBound = CallColumns.seeingThroughWith(NumberTestedRandomAnswers.apply(bound));
+    draws = new ViewDraws(view, asBound);
+    Map<Integer, Integer> numbers = draws.numbers();
     boolean isRenumbered =
         !numbers.entrySet().stream().allMatch(e -> e.getKey().equals(e.getValue()));
-    query = isRenumbered ? KeptCalls.renumber(bound, numbers) : asBound.query();
+    query =
+        isRenumbered
+            ? QueryTerms.renumber(
+                asBound.query(), call -> numbers.getOrDefault(call.occurrence(), call.occurrence()))
+            : asBound.query();
     calls = isRenumbered ? new CallColumns(query) : asBound;
     constants =
         Suppliers.memoize(
             () ->
                 new ConstantQuestions(
                     new Executions(scope).planWith(null, query, null, Long.MAX_VALUE)));
-  }
-
-  /** A random call keeps its number, and so its answers, wherever a new text has put it. */
-  private Map<Integer, Integer> numbersOfDraws(CallColumns bound) {
-    List<ViewQuestion> now =
-        bound.calls().stream()
-            .filter(Term.ModelAnswer::isRandom)
-            .map(call -> describe(bound, List.of(call), "", null))
-            .toList();
-    List<ViewQuestion> before =
-        view.lastQuestions().stream().filter(q -> q.draw() != null).toList();
-    BiPredicate<ViewQuestion, ViewQuestion> sameText = (a, b) -> a.written().equals(b.written());
-    BiPredicate<ViewQuestion, ViewQuestion> samePlace =
-        (a, b) -> a.function() == b.function() && occurrence(a) == occurrence(b);
-    Map<Integer, ViewQuestion> earlier =
-        pair(
-            now,
-            before,
-            List.of(
-                sameText.and(ViewQuestions::shareAColumn),
-                sameText.and(samePlace),
-                sameText,
-                ViewQuestions::shareAColumn,
-                samePlace));
-    Set<Integer> taken = new HashSet<>();
-    earlier.values().forEach(each -> taken.add(requireNonNull(each.draw()).number()));
-    Map<Integer, Integer> numbers = new HashMap<>();
-    for (int i = 0; i < now.size(); i++) {
-      int number = occurrence(now.get(i));
-      if (earlier.get(i) instanceof ViewQuestion same) {
-        number = requireNonNull(same.draw()).number();
-      } else {
-        while (!taken.add(number)) {
-          number++;
-        }
-      }
-      numbers.put(occurrence(now.get(i)), number);
-    }
-    return numbers;
-  }
-
-  private static int occurrence(ViewQuestion question) {
-    return requireNonNull(question.draw()).occurrence();
   }
 
   static boolean shareAColumn(ViewQuestion one, ViewQuestion other) {
@@ -160,6 +119,14 @@ final class ViewQuestions {
     return calls;
   }
 
+  ViewDraws draws() {
+    return draws;
+  }
+
+  static String writtenForm(CallColumns in, Term.ModelAnswer call) {
+    return hash(in.describe(call).getBytes(UTF_8));
+  }
+
   /** It runs the subqueries that questions take their labels and examples from. */
   List<Asking> find() {
     Map<List<Object>, List<Term.ModelAnswer>> alike = new LinkedHashMap<>();
@@ -184,7 +151,6 @@ final class ViewQuestions {
             uses ->
                 new Asking(
                     describe(
-                        calls,
                         uses,
                         requireNonNull(identities.get(uses.getFirst())),
                         arguments.get(uses.getFirst())),
@@ -198,29 +164,23 @@ final class ViewQuestions {
   }
 
   private ViewQuestion describe(
-      CallColumns in,
-      List<Term.ModelAnswer> uses,
-      String identity,
-      @Nullable List<Expr.Constant> arguments) {
+      List<Term.ModelAnswer> uses, String identity, @Nullable List<Expr.Constant> arguments) {
     Term.ModelAnswer call = uses.getFirst();
     List<String> columns =
         uses.stream()
-            .flatMap(use -> in.columnsOf(use).stream())
+            .flatMap(use -> calls.columnsOf(use).stream())
             .sorted()
             .map(column -> view.query().columns().get(column).name())
             .toList();
-    int number = call.occurrence();
     return new ViewQuestion(
         call.function(),
         columns,
-        hash(in.describe(call).getBytes(UTF_8)),
+        writtenForm(calls, call),
         identity,
-        call.isRandom()
-            ? new ViewQuestion.Draw(occurrences.getOrDefault(number, number), number)
-            : null,
+        call.isRandom() ? draws.draw(call.occurrence()) : null,
         arguments == null || columns.isEmpty() || !notesTexts
             ? null
-            : in.placeOf(call).map(place -> asked(call.model(), place, arguments)).orElse(null),
+            : calls.placeOf(call).map(place -> asked(call.model(), place, arguments)).orElse(null),
         null);
   }
 

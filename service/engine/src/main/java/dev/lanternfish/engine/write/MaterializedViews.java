@@ -64,6 +64,12 @@ public final class MaterializedViews {
     if (SharedQueries.relations(rows.query().rel()).stream().anyMatch(Rels::hasCalls)) {
       throw SqlException.unsupported("a model call in EXCEPT WHERE");
     }
+    if (view.awaitsRefresh() && scope.transaction().table(view).rows() == 0) {
+      throw new SqlException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "EXCEPT WHERE reads the last rows of \"%s\", and it has none: refresh it with KEEP ANSWERS alone, and then with EXCEPT WHERE"
+              .formatted(view.name()));
+    }
     for (String column : view.materialized().orElseThrow().newColumns()) {
       if (rows.columnsUsed().getOrDefault(view.qualifiedName(), Set.of()).contains(column)) {
         throw new SqlException(
@@ -113,6 +119,7 @@ public final class MaterializedViews {
       RelationEntry old = scope.names().require(name);
       RelationCommands.requireKind(old, RelationKind.MATERIALIZED_VIEW);
       scope.require(new RequiredPrivilege.OnRelation(old, null));
+      Refresh.recordDraws(scope, old);
       RelationEntry replaced = new ViewReplacement(scope, old).apply(query, create.options());
       return Optional.of(ofExisting(scope, replaced, create.withData()));
     }

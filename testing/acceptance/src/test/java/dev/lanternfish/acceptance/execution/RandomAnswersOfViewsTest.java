@@ -1,6 +1,7 @@
 package dev.lanternfish.acceptance.execution;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.acceptance.execution.RandomAnswerQueries.Generated;
@@ -9,18 +10,21 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A materialized view buys one random answer for each row, and keeps it. */
@@ -235,6 +239,218 @@ class RandomAnswersOfViewsTest {
         }
       }
     }
+  }
+
+  private static final String DRAW = "ai_complete(%s, model => 'numbering')";
+  private static final String REPLACE = "CREATE OR REPLACE MATERIALIZED VIEW jokes AS ";
+
+  private void createNotes() throws SQLException {
+    sql.run(
+        """
+        DROP TABLE IF EXISTS notes, replies CASCADE;
+        CREATE TABLE notes AS SELECT i AS id, 'note ' || i AS body, i % 2 AS a, i % 3 AS b FROM generate_series(1, 6) i;
+        CREATE TABLE replies AS SELECT id, 'reply ' || id AS body FROM notes""");
+  }
+
+  /** The plain way is a map from a column and a row to the answer that it first had. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void eachColumnKeepsItsAnswersThroughGeneratedReplacements(int seed) throws Exception {
+    createNotes();
+    var random = new Random(seed);
+    String ofNote = DRAW.formatted("n.body");
+    String ofReply = DRAW.formatted("r.body");
+    Map<String, String> calls =
+        new TreeMap<>(Map.of("p", ofNote, "q", ofNote, "s", ofReply, "t", ofReply));
+    List<String> forms = List.of("%s", "trim(%s)", "CASE WHEN n.id > 0 THEN %s END");
+    List<String> joins =
+        List.of(
+            "notes n JOIN replies r ON n.id = r.id",
+            "replies r JOIN notes n ON n.id = r.id",
+            "replies r RIGHT JOIN notes n ON n.id = r.id");
+    List<String> wholes =
+        List.of("%s", "WITH w AS (%s) TABLE w", "SELECT * FROM (%s) x ORDER BY id");
+    Map<String, Map<String, String>> shown = new HashMap<>();
+    for (int round = 0; round < 8; round++) {
+      List<String> names = new ArrayList<>(calls.keySet());
+      // A column that came as its like went would be that one under a new name.
+      if (round % 2 == 1) {
+        names.remove(random.nextInt(names.size()));
+      }
+      shown.keySet().retainAll(names);
+      List<String> columns = new ArrayList<>(List.of("n.id"));
+      for (String name : names) {
+        columns.add(forms.get(random.nextInt(3)).formatted(calls.get(name)) + " AS " + name);
+      }
+      if (round > 0 && random.nextBoolean()) {
+        columns.add(
+            "(SELECT o.id FROM notes o WHERE o.id < n.id ORDER BY 1 DESC LIMIT 1) AS earlier");
+      }
+      Collections.shuffle(columns, random);
+      String query =
+          wholes
+              .get(random.nextInt(3))
+              .formatted(
+                  "SELECT %s FROM %s"
+                      .formatted(String.join(", ", columns), joins.get(random.nextInt(3))));
+      boolean hasNewColumn = !shown.keySet().containsAll(names);
+      long before = numbers.replies();
+
+      sql.run(REPLACE + query);
+
+      for (String name : names) {
+        Map<String, String> now = new HashMap<>();
+        sql.rows("SELECT id, %s FROM jokes".formatted(name))
+            .forEach(r -> now.put(r.get(0), r.get(1)));
+        assertThat(now)
+            .as("%s in %s", name, query)
+            .isEqualTo(shown.computeIfAbsent(name, _ -> now));
+      }
+      assertThat(shown.values().stream().flatMap(each -> each.values().stream()))
+          .doesNotHaveDuplicates();
+      assertThat(hasNewColumn || numbers.replies() == before).as(query).isTrue();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          a, b, @ AS x FROM notes GROUP BY 1, 2                   ; b, a, @ AS x FROM notes GROUP BY 1, 2
+          id % 2 AS a, id % 3 AS b, @ AS x FROM notes GROUP BY 1, 2 ; id % 3 AS b, id % 2 AS a, @ AS x FROM notes GROUP BY 1, 2
+          a, b, @ AS x FROM (SELECT DISTINCT a, b FROM notes) d    ; a, b, @ AS x FROM (SELECT DISTINCT b, a FROM notes) d
+          a, b, @ AS x FROM notes WHERE id < 3 UNION ALL SELECT a, b, @ FROM notes WHERE id >= 3 ; a, b, @ AS x FROM notes WHERE id >= 3 UNION ALL SELECT a, b, @ FROM notes WHERE id < 3
+          a, b, @ AS x FROM notes                                  ; a, b, @ AS x, top FROM notes, (SELECT id AS top FROM replies ORDER BY 1 LIMIT 1) r
+          """)
+  void rowsKeepTheirAnswersWhenTheirKeysAreWrittenOtherwise(String first, String second)
+      throws Exception {
+    createNotes();
+    String joke = DRAW.formatted("'Joke'");
+    sql.run(REPLACE + "SELECT " + first.replace("@", joke));
+    var rows = sql.rows("SELECT a, b, x FROM jokes ORDER BY x");
+    long before = numbers.replies();
+
+    sql.run(REPLACE + "SELECT " + second.replace("@", joke));
+    sql.run("REFRESH MATERIALIZED VIEW jokes WITH NO DATA; REFRESH MATERIALIZED VIEW jokes");
+
+    assertThat(sql.rows("SELECT a, b, x FROM jokes ORDER BY x")).isEqualTo(rows);
+    assertThat(numbers.replies()).isEqualTo(before);
+  }
+
+  private void assertRefused(String statement, String remedy) throws SQLException {
+    long before = numbers.replies();
+    assertThatThrownBy(() -> sql.run(statement))
+        .hasFieldOrPropertyWithValue("SQLState", "55000")
+        .hasMessageContaining(remedy);
+    assertThat(numbers.replies()).isEqualTo(before);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      textBlock =
+          """
+          id, trim(@) AS x FROM notes n              ; id, trim(@) AS x FROM notes n JOIN replies USING (id)
+          id, @ AS x, @ AS y FROM notes n            ; id, @ AS z FROM notes n
+          id, x FROM (SELECT id, @ AS x FROM notes n) s WHERE x > '' ; id, x FROM (SELECT id, @ AS x FROM notes n JOIN replies USING (id)) s WHERE x > ''
+          @ AS x FROM notes n                        ; @ AS x FROM notes n JOIN replies USING (id)
+          @ AS x FROM (TABLE replies UNION ALL SELECT id, body FROM notes) n ; @ AS x FROM (SELECT id, body FROM notes UNION ALL TABLE replies) n
+          """)
+  void aReplacementThatWouldLoseAnswersIsRefusedBeforeAnyCall(String first, String second)
+      throws Exception {
+    createNotes();
+    sql.run(REPLACE + "SELECT " + first.replace("@", DRAW.formatted("n.body")));
+    String replace = REPLACE + "SELECT " + second.replace("@", DRAW.formatted("n.body"));
+
+    assertRefused(replace, "model_cache = 'off'");
+    sql.run(replace + " WITH NO DATA");
+    assertRefused("REFRESH MATERIALIZED VIEW jokes", "model_cache = 'off'");
+    assertRefused("REFRESH MATERIALIZED VIEW jokes KEEP ANSWERS", "model_cache = 'off'");
+    sql.run("SET model_cache = 'off'; REFRESH MATERIALIZED VIEW jokes");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"%s", "SUBMIT JOB j AS %s; WAIT FOR JOB j; DROP JOB j"})
+  void rowsKeepTheirAnswersThroughANewJoinOnceTheUserSaysSo(String way) throws Exception {
+    createNotes();
+    String columns =
+        "SELECT id, now() AS made, %s AS x, %<s AS y".formatted(DRAW.formatted("n.body"));
+    String joined = REPLACE + columns + ", r.body FROM notes n JOIN replies r USING (id)";
+    String answers = "SELECT id, x, y FROM jokes WHERE id < 6 ORDER BY id";
+    sql.run(REPLACE + columns + " FROM notes n");
+    var rows = sql.rows(answers);
+    long before = numbers.replies();
+
+    assertRefused(joined, "KEEP ANSWERS");
+    sql.run(joined + " WITH NO DATA");
+    sql.run(way.formatted("REFRESH MATERIALIZED VIEW jokes KEEP ANSWERS EXCEPT WHERE id = 6"));
+    assertThat(sql.rows(answers)).isEqualTo(rows);
+    assertThat(numbers.replies() - before).isEqualTo(2);
+
+    sql.run("UPDATE notes SET body = 'edited' WHERE id = 5; OPTIMIZE notes");
+    sql.run(way.formatted("REFRESH MATERIALIZED VIEW jokes"));
+    sql.run(joined.replace("now()", "(SELECT now() FROM notes o WHERE o.id = n.id LIMIT 1)"));
+    assertThat(sql.rows(answers)).startsWith(rows.get(0), rows.get(1), rows.get(2), rows.get(3));
+    assertThat(numbers.replies() - before).isEqualTo(4);
+  }
+
+  /** The plain way is the same statement without the test. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aTestOfAGeneratedCallBuysNoSecondAnswer(int seed) throws Exception {
+    createNotes();
+    var random = new Random(seed);
+    sql.run(
+        """
+        CREATE VIEW prompts AS SELECT body AS words FROM replies WHERE id = 1;
+        CREATE OR REPLACE FUNCTION prompt() RETURNS text RETURN (SELECT 'Be brief.' LIMIT 1)""");
+    List<String> texts =
+        List.of(
+            "body",
+            DRAW.formatted("body"),
+            "body || (SELECT words FROM prompts)",
+            "body || (SELECT r.body FROM replies r WHERE r.id >= notes.id ORDER BY 1 LIMIT 1)",
+            "body || ARRAY(SELECT id FROM replies ORDER BY 1)::text",
+            "body || prompt()");
+    List<String> shapes =
+        List.of(
+            "SELECT @, ai_error(@) FROM notes",
+            "SELECT ai_source(@), @ FROM notes",
+            "SELECT @ FROM notes WHERE ai_error(@) IS NULL",
+            "SELECT ai_source(@), ai_error(@) FROM notes",
+            "SELECT a, ai_error(@) FROM (SELECT id, body, @ AS a FROM notes) notes");
+    sql.run("SET model_error_policy = 'null'");
+    for (String text : texts) {
+      for (int i = 0; i < 2; i++) {
+        String query = shapes.get(random.nextInt(shapes.size())).replace("@", DRAW.formatted(text));
+        long before = numbers.replies();
+
+        sql.run(
+            random.nextBoolean()
+                ? query
+                : "CREATE MATERIALIZED VIEW jokes AS " + query + "; DROP MATERIALIZED VIEW jokes");
+
+        assertThat(numbers.replies() - before).as(query).isEqualTo(text.contains("ai_") ? 12 : 6);
+      }
+    }
+  }
+
+  @Test
+  void renamesAndNewColumnsOfItsTablesChangeNoKey() throws Exception {
+    createNotes();
+    sql.run(
+        REPLACE
+            + "SELECT a, %s FROM notes JOIN replies USING (id) GROUP BY a"
+                .formatted(DRAW.formatted("a::text")));
+    long before = numbers.replies();
+
+    sql.run("ALTER TABLE notes DROP COLUMN body; ALTER TABLE notes RENAME COLUMN a TO c");
+    sql.run("ALTER TABLE notes RENAME TO moved; REFRESH MATERIALIZED VIEW jokes");
+    sql.run("DROP TABLE moved CASCADE");
+
+    assertThat(numbers.replies()).isEqualTo(before);
   }
 
   @Test

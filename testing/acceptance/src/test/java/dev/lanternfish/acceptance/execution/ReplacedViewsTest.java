@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.assertj.core.api.AbstractThrowableAssert;
@@ -391,8 +392,92 @@ class ReplacedViewsTest {
     assertThat(
             sql.rows(
                 "SELECT ai_source, count(*), count(ai_confidence) FROM v GROUP BY 1 ORDER BY 1"))
-        .containsExactly(List.of("fused", "5", "5"), List.of("kept", "35", "0"));
+        .containsExactly(List.of("fused", "5", "5"), List.of("kept", "35", "35"));
     assertDropSays("125 paid answers");
+  }
+
+  @Test
+  void keptAnswersKeepTheirConfidencesOrAreRefused() throws Exception {
+    sql.run("CREATE MODEL rated WITH (gateway = 'main', name = 'quill-small', logprobs = true)");
+    String call = "ai_classify(body, ARRAY(SELECT name FROM topics), model => 'rated')";
+    String query =
+        "SELECT id, @ AS topic, ai_confidence(@) FROM notes WHERE ai_confidence(@) > 0 AND id % 2 = 0"
+            .replace("@", call);
+    sql.run(REPLACE + query);
+    var rows = sql.rows("TABLE v ORDER BY id");
+
+    assertThat(callsOf("INSERT INTO topics VALUES ('c'); " + KEEP)).isZero();
+    assertThat(callsOf("INSERT INTO topics VALUES ('d'); " + KEEP + "; " + REFRESH)).isZero();
+    assertThat(sql.rows("TABLE v ORDER BY id")).hasSize(TEXTS / 2).isEqualTo(rows);
+
+    sql.run(REPLACE + LABELLED + "; " + REPLACE + query + " WITH NO DATA");
+    assertFails(KEEP, "0A000");
+    sql.run(REPLACE + "SELECT id, %s AS topic FROM notes WITH NO DATA; ".formatted(call) + KEEP);
+    assertFails(REPLACE + query, "55000");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT id, @ AS topic FROM notes WHERE id < 5 UNION ALL SELECT id, @ FROM notes WHERE id >= 5",
+        "SELECT id, @ AS topic FROM notes WHERE id IN (SELECT id FROM notes WHERE @ <> 'c')",
+        "SELECT id, topic, other FROM (SELECT id, @ AS topic FROM notes) a JOIN (SELECT id, @ AS other FROM notes) b USING (id) WHERE topic = other"
+      })
+  void everyUseOfAQuestionGetsItsKeptAnswers(String query) throws Exception {
+    sql.run(REPLACE + LABELLED + "; INSERT INTO topics VALUES ('c'); " + KEEP);
+    String labels = "SELECT id, topic FROM v ORDER BY id";
+    var rows = sql.rows(labels);
+    String call = "ai_classify(body, ARRAY(SELECT name FROM topics))";
+
+    assertThat(callsOf(REPLACE + query.replace("@", call)) + callsOf(REFRESH)).isZero();
+    assertThat(sql.rows(labels)).isEqualTo(rows);
+  }
+
+  /** The plain way is a table, which notes no digest of any text. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "id, CASE WHEN team = 0 THEN ai_classify(ai_translate(body, 'French'), @) END AS topic FROM notes",
+        "id, CASE WHEN team = 0 THEN ai_classify(ai_summarize((40 / (team = 0)::int + id)::text), @) END AS topic FROM notes",
+        "id, CASE WHEN team = 0 THEN ai_classify((40 / (team = 0)::int + id)::text, @) END AS topic FROM notes",
+        "id, CASE WHEN team = 0 THEN ai_classify(t, @) END AS topic FROM (SELECT *, ai_summarize(body) AS t FROM notes) n",
+        "id, topic FROM notes LEFT JOIN (SELECT id, ai_classify(ai_summarize(concat('about ', body)), @) AS topic FROM notes WHERE team = 0) n USING (id)"
+      })
+  void aViewAsksAboutNoRowThatItsQuerySpares(String shape) throws Exception {
+    String query = "SELECT " + shape.replace("@", "ARRAY(SELECT name FROM topics)");
+    long plain = callsOf(query);
+    sql.run("CLEAR MODEL CACHE");
+
+    assertThat(callsOf(REPLACE + query)).isEqualTo(plain);
+    var rows = sql.rows("TABLE v ORDER BY id");
+    assertThat(callsOf("INSERT INTO topics VALUES ('c'); " + KEEP)).isZero();
+    assertThat(sql.rows("TABLE v ORDER BY id")).isEqualTo(rows);
+  }
+
+  @Test
+  void exceptWhereNeedsTheLastRows() throws Exception {
+    sql.run(REPLACE + LABELLED + "; INSERT INTO topics VALUES ('c'); " + REFRESH + " WITH NO DATA");
+    assertFails(KEEP + " EXCEPT WHERE id <= 10", "55000");
+    assertThat(callsOf(KEEP) + callsOf(KEEP + " EXCEPT WHERE id <= 10")).isEqualTo(10);
+  }
+
+  @Test
+  void aRefreshUnderWayDoesNotRunAQueryThatWasReplacedWithNoData() throws Exception {
+    sql.run(REPLACE + LABELLED + "; INSERT INTO notes VALUES (41, 1, 'new')");
+    long before = rig.calls();
+    cluster.gateway().configure(Map.of("stalled", true));
+    try (Sql other = cluster.connect()) {
+      var refresh = new FutureTask<>(() -> other.rows(REFRESH + "; SELECT 1"));
+      try {
+        Thread.startVirtualThread(refresh);
+        Rig.eventually().until(() -> rig.calls() > before);
+        sql.run(REPLACE + LABELLED.replace("name", "name || '!'") + " WITH NO DATA");
+      } finally {
+        cluster.gateway().configure(Map.of("stalled", false));
+      }
+      assertThatThrownBy(refresh::get).cause().hasFieldOrPropertyWithValue("SQLState", "40001");
+    }
+    assertThat(rig.calls() - before).isLessThan(TEXTS);
   }
 
   private void assertDropSays(String notice) throws SQLException {

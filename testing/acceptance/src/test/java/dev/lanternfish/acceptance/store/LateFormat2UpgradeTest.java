@@ -1,6 +1,7 @@
 package dev.lanternfish.acceptance.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.lanternfish.cli.demo.Sql;
@@ -26,6 +27,23 @@ class LateFormat2UpgradeTest extends Format2UpgradeTest {
 
       assertThat(sql.rows("SELECT * FROM greetings ORDER BY id")).isEqualTo(summaries("greeting"));
       assertThat(gateway.client().stats().tag("greeting").rowsAnswered).isEqualTo(20);
+    }
+  }
+
+  @Test
+  void aRestoredViewFromBeforeFormat3TakesItsRandomAnswersFromItsRows() throws Exception {
+    assumeTrue(archives().equals("ab2ea7d3"), "later releases key their views' answers by row");
+    try (Sql sql = connect(restored(), "admin")) {
+      String refresh = "REFRESH MATERIALIZED VIEW greetings";
+      assertThatThrownBy(() -> sql.run(refresh))
+          .hasFieldOrPropertyWithValue("SQLState", "55000")
+          .hasMessageContaining("KEEP ANSWERS");
+
+      sql.run(
+          "SET model_hedging = off; %1$s KEEP ANSWERS; %1$s WITH NO DATA; %1$s".formatted(refresh));
+
+      assertThat(sql.rows("SELECT * FROM greetings ORDER BY id")).isEqualTo(summaries("greeting"));
+      assertThat(restored().gateway().stats().tag("greeting").rowsAnswered).isEqualTo(20);
     }
   }
 
