@@ -44,7 +44,8 @@ public final class Upgrade {
           RandomAnswersUpgrade::changeOf,
           _ -> Change.NONE.put(UNNAMED_ANSWERS, true));
 
-  private static final List<Migration> TO_FORMAT_6 = List.of();
+  private static final List<Migration> TO_FORMAT_6 =
+      List.of(RandomAnswersUpgrade::noteJobsOfFormat5);
 
   public static final Migration STEPS =
       Migration.of(

@@ -92,6 +92,7 @@ public final class TrackedStatement {
   private final Set<RoleNeed> watched = ConcurrentHashMap.newKeySet();
   private final Set<String> planLines = new CopyOnWriteArraySet<>();
   private final List<String> remarks = new CopyOnWriteArrayList<>();
+  private final AtomicReference<@Nullable String> firstViewQuery = new AtomicReference<>();
   private volatile @Nullable Execution running;
   private volatile @Nullable Supplier<Progress> awaited;
   private volatile Consumer<PlannedQuery> planListener = _ -> {};
@@ -496,6 +497,11 @@ public final class TrackedStatement {
   public void endTry() {
     afterTry.forEach(Runnable::run);
     afterTry.clear();
+  }
+
+  /** Whether a refresh now has another query than at its first try. */
+  public boolean hasOtherViewQuery(String sql) {
+    return !firstViewQuery.compareAndSet(null, sql) && !sql.equals(firstViewQuery.get());
   }
 
   /** Says why a job is not advancing, until it starts another plan. */

@@ -402,7 +402,6 @@ public final class Refresh implements Submitter, CarryOver {
     scope.changeRelation(
         entry,
         latest -> {
-          refuseIfReplaced(latest.materialized().orElseThrow());
           // Two refreshes that each added the new rows would add them twice.
           if (!Objects.equals(latest.materialized().orElseThrow().pieces(), view.pieces())) {
             throw new ConflictException(
@@ -418,16 +417,6 @@ public final class Refresh implements Submitter, CarryOver {
     long rows = scope.transaction().changeTables().table(table.name()).orElseThrow().rows();
     Provenances.record(scope, entry.qualifiedName(), bound.query(), rows);
     return rows;
-  }
-
-  /** To run again would ask the new query's questions, which WITH NO DATA has put off. */
-  private void refuseIfReplaced(RelationEntry.Materialized latest) {
-    if (latest.replacement() != null && !latest.query().sql().equals(view.query().sql())) {
-      throw new SqlException(
-          SqlState.SERIALIZATION_FAILURE,
-          "materialized view \"%s\" was replaced WITH NO DATA during this refresh"
-              .formatted(entry.name()));
-    }
   }
 
   /** A call has no keys to record while some of its answers are only in pieces. */

@@ -240,7 +240,7 @@ public record StatementScope(
     return condition;
   }
 
-  Workload workload() {
+  public Workload workload() {
     return tracked.workload(caller.definitions());
   }
 

@@ -41,6 +41,7 @@ public final class MaterializedViews {
       case DataStatement.Refresh refresh -> {
         RelationEntry view = scope.names().require(refresh.name());
         scope.require(new RequiredPrivilege.OnRelation(view, null));
+        refuseIfOvertaken(scope, view);
         yield Optional.of(
             refresh.keepsAnswers() && view.materialized().isPresent()
                 ? Refresh.keepingAnswers(scope, view, pick(scope, view, refresh.picked()))
@@ -48,6 +49,19 @@ public final class MaterializedViews {
       }
       case DataStatement.CreateMaterializedView create -> create(scope, create, preview);
     };
+  }
+
+  /** A refresh that runs again must not ask the questions that WITH NO DATA has put off. */
+  private static void refuseIfOvertaken(StatementScope scope, RelationEntry entry) {
+    if (entry.materialized().orElse(null) instanceof RelationEntry.Materialized view
+        && !scope.workload().job()
+        && scope.tracked().hasOtherViewQuery(view.query().sql())
+        && view.replacement() != null) {
+      throw new SqlException(
+          SqlState.SERIALIZATION_FAILURE,
+          "materialized view \"%s\" was replaced WITH NO DATA during this refresh"
+              .formatted(entry.name()));
+    }
   }
 
   private static Refresh ofExisting(StatementScope scope, RelationEntry view, boolean withData) {

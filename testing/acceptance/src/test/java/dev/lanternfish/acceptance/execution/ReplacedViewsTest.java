@@ -467,7 +467,7 @@ class ReplacedViewsTest {
     long before = rig.calls();
     cluster.gateway().configure(Map.of("stalled", true));
     try (Sql other = cluster.connect()) {
-      var refresh = new FutureTask<>(() -> other.rows(REFRESH + "; SELECT 1"));
+      var refresh = new FutureTask<>(() -> other.connection().createStatement().execute(REFRESH));
       try {
         Thread.startVirtualThread(refresh);
         Rig.eventually().until(() -> rig.calls() > before);

@@ -60,6 +60,24 @@ class Format5UpgradeTest extends Format4UpgradeTest {
   }
 
   @Test
+  void aViewThatIsReplacedAtOnceKeepsEachDrawInItsColumn() throws Exception {
+    String draw = "ai_summarize('[tag:two_draws] ' || body, model => 'warm') || ''";
+    String query =
+        "CREATE OR REPLACE MATERIALIZED VIEW two_draws AS SELECT %1$s AS b, id, %1$s AS a FROM posts"
+            .formatted(draw);
+    try (Sql sql = connect("admin")) {
+      List<List<String>> before = sql.rows("SELECT id, a, b FROM two_draws");
+
+      sql.run("SET model_hedging = off; BEGIN; " + query);
+
+      assertThat(sql.rows("SELECT id, a, b FROM two_draws")).containsAll(before);
+      assertThat(gateway.client().stats().tag("two_draws").rowsAnswered).isEqualTo(2 * 10);
+      assertThatThrownBy(() -> sql.run(query + ", generate_series(1, 2)"))
+          .hasFieldOrPropertyWithValue("SQLState", "55000");
+    }
+  }
+
+  @Test
   void aPolicyAndAGrantOfColumnsStillHide() throws Exception {
     for (TestCluster each : List.of(cluster, restored())) {
       try (Sql ana = connect(each, "ana")) {
