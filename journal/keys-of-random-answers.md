@@ -32,5 +32,5 @@ Writing them into the answer store would have spared later refreshes a join, but
 ## What stands in the way
 
 - A call under `trim()`, or one that a condition uses, cannot be read back from the rows. A new join below it can only be refused.
-- If a namespace's manifests are lost together with its files, the store has nothing to notice.
+- A refresh notices that all of a namespace's files are gone. If only some are, together with every manifest, nothing names them any more. That is also how an administrator gives them up.
 - A view of 0.6.0 has no record until its first refresh or replacement. A plain view below it that was replaced before then is not seen.

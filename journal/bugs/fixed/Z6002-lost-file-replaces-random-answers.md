@@ -8,5 +8,6 @@ With its segment missing or cut in half, a refresh succeeded and replaced 40 of 
 **Cause.** The store passes over what damage has cost, since most answers can be bought again. It did not know that a view's random answers cannot.
 
 **Fix.** `Losses` notes the shards that a load could not index and the keys that a read could not find, in segments and in runs. If that may explain the miss of a view's random answer, the look-up loads again, in case the file is back, and then fails with the file's name.
+A view also records that its namespace had files, and is refused if it has none.
 
 **What it cost.** Every load reads a damaged segment again. A new row in one of its shards fails too, since its miss looks the same. While a new owner loads, these look-ups wait and do not ask the last owner.

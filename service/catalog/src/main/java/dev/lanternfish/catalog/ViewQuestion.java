@@ -37,12 +37,21 @@ public record ViewQuestion(
    * @param call null if 0.6.0 made the refresh
    * @param keys what the keys of its answers are made of. Null in that case too, and while some of
    *     its answers have no key
+   * @param hasFiles whether the store then had any file of the view's answers from its model
    */
   @JsonInclude(JsonInclude.Include.NON_NULL)
   public record Draw(
-      int occurrence, int number, @Nullable RandomCall call, @Nullable List<List<KeyPart>> keys) {
+      int occurrence,
+      int number,
+      @Nullable RandomCall call,
+      @Nullable List<List<KeyPart>> keys,
+      @JsonInclude(JsonInclude.Include.NON_DEFAULT) boolean hasFiles) {
     public Draw withKeys(@Nullable List<List<KeyPart>> layouts) {
-      return new Draw(occurrence, number, call, layouts);
+      return new Draw(occurrence, number, call, layouts, hasFiles);
+    }
+
+    public Draw withFiles(boolean any) {
+      return new Draw(occurrence, number, call, keys, any);
     }
   }
 

@@ -306,6 +306,12 @@ public final class AnswerStore implements AutoCloseable {
     return disk.erase(namespace.id());
   }
 
+  /** Whether the store has any of a namespace's files, if only a manifest. Blocks. */
+  public static boolean hasFiles(ObjectStore store, CacheNamespace namespace) {
+    return !store.list(CacheNamespace.runPrefix(namespace.id())).isEmpty()
+        || !store.list(CacheNamespace.prefix(namespace.id())).isEmpty();
+  }
+
   /**
    * Deletes a namespace for good, also from workers that are down. Blocks.
    *

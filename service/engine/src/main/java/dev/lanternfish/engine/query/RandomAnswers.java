@@ -3,6 +3,8 @@ package dev.lanternfish.engine.query;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.collect.Lists;
+import dev.lanternfish.calls.answers.AnswerStore;
+import dev.lanternfish.calls.answers.CacheNamespace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.ViewQuestion;
 import dev.lanternfish.catalog.ViewQuestion.Draw;
@@ -67,7 +69,10 @@ final class RandomAnswers {
     KeyLayouts recorded = afresh ? KeyLayouts.NONE : questions.draws().recordedLayouts();
     layouts = new Executions(scope).layoutsOf(questions.query(), recorded);
     for (Term.ModelAnswer call : calls()) {
-      if (questions.draws().continued(call.occurrence()).filter(this::hasOtherKeys).isPresent()) {
+      Optional<Draw> earlier = questions.draws().continued(call.occurrence());
+      if (earlier.filter(Draw::hasFiles).isPresent() && !hasFiles(call.occurrence())) {
+        lose(call, "the store has lost all their files in answers/, which a backup may have");
+      } else if (earlier.filter(this::hasOtherKeys).isPresent()) {
         lose(call, "its rows are now told apart in another way, as after a new join");
       } else if (keptFor(call).isPresent() || hasNewKeys(call)) {
         withoutDependentParts(call);
@@ -128,6 +133,14 @@ final class RandomAnswers {
             .map(key -> key.stream().filter(part -> !part.dependent()).toList())
             .toList());
     layouts = new KeyLayouts(changed);
+  }
+
+  /** The workers notice any lost file, unless the manifest that names it is gone too. */
+  boolean hasFiles(int number) {
+    return calls().stream()
+        .filter(call -> call.occurrence() == number)
+        .map(call -> CacheNamespace.of(call.model()))
+        .anyMatch(namespace -> AnswerStore.hasFiles(scope.services().storage().store(), namespace));
   }
 
   KeyLayouts layouts() {

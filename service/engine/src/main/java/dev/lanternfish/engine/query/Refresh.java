@@ -424,8 +424,10 @@ public final class Refresh implements Submitter, CarryOver {
     return kept.asked().stream()
         .map(
             each ->
-                !repeatable && each.draw() instanceof ViewQuestion.Draw draw
-                    ? each.withDraw(draw.withKeys(null))
+                each.draw() instanceof ViewQuestion.Draw draw
+                    ? each.withDraw(
+                        draw.withKeys(repeatable ? draw.keys() : null)
+                            .withFiles(Objects.requireNonNull(random).hasFiles(draw.number())))
                     : each)
         .toList();
   }

@@ -167,7 +167,7 @@ final class ViewDraws {
   /** Takes the number in a call's keys, as do the methods below. */
   Draw draw(int number) {
     Now call = requireNonNull(calls.get(number));
-    return new Draw(call.call.occurrence(), number, call.identity, null);
+    return new Draw(call.call.occurrence(), number, call.identity, null, false);
   }
 
   /** The call that had its number at the last refresh. */

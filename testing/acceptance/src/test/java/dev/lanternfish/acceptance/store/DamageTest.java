@@ -300,6 +300,16 @@ class DamageTest {
       }
       cluster.nodes().down();
     }
+
+    keys("answers/").forEach(store::delete);
+    wipeWorker();
+    cluster.nodes().up();
+    try (Sql sql = cluster.connect()) {
+      sql.run("SET max_model_calls = 0");
+      assertThatThrownBy(() -> sql.run(refresh)).hasMessageContaining("lost all their files");
+      sql.run(refresh + " KEEP ANSWERS; " + refresh);
+      assertThat(sql.rows("TABLE v ORDER BY n")).isEqualTo(rows);
+    }
   }
 
   @Test
