@@ -1,5 +1,6 @@
 package dev.lanternfish.store.catalog;
 
+import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
@@ -27,12 +28,13 @@ final class SizeLimits {
   private SizeLimits() {}
 
   static void check(CatalogSnapshot base, Change change) {
+    requireReadable(change);
     long growth = 0;
     for (Map.Entry<String, Optional<JsonNode>> write : change.writes().entrySet()) {
       String key = write.getKey();
       Versioned old = base.entries().get(key);
       long before = old == null ? 0 : old.bytes();
-      long after = write.getValue().map(value -> readBack(key, value)).orElse(0);
+      long after = write.getValue().map(value -> Json.write(value).length).orElse(0);
       if (after > Math.max(before + SMALL_BYTES, MAX_VALUE_BYTES)) {
         throw exceeded("a definition may take at most " + (MAX_VALUE_BYTES >> 20) + " MB");
       }
@@ -46,12 +48,18 @@ final class SizeLimits {
     }
   }
 
-  /** As deeply nested as in an entry that replaces it, and under its key as in a checkpoint. */
-  private static int readBack(String key, JsonNode value) {
+  /**
+   * Values are as deeply nested as in an entry that replaces them, and under their keys as in a
+   * checkpoint. One parser reads all, since each copies the table of the names that others have met.
+   */
+  private static void requireReadable(Change change) {
+    if (change.isEmpty()) {
+      return;
+    }
+    Map<String, JsonNode> values = new HashMap<>();
+    change.writes().forEach((key, value) -> value.ifPresent(json -> values.put(key, json)));
     try {
-      Object nested = List.of(List.of(List.of(Map.of(key, value))));
-      Sealed.read(Sealed.write(nested), JsonNode.class, "");
-      return Json.write(value).length;
+      Sealed.read(Sealed.write(List.of(List.of(List.of(values)))), JsonNode.class, "");
     } catch (SqlException | UncheckedIOException e) {
       throw exceeded("a definition is too deeply nested, or has too long a name, to be stored");
     }
