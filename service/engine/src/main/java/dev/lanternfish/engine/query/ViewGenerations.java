@@ -24,6 +24,7 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -173,10 +174,12 @@ public record ViewGenerations(Catalog log) {
     Edit retire =
         catalog -> {
           Set<String> jobs = unfinishedJobs.apply(catalog);
+          Set<Long> inUse =
+              views(catalog).map(RelationEntry.Materialized::answers).collect(Collectors.toSet());
           for (ViewGeneration each : catalog.list(ViewGeneration.KEYSPACE)) {
             if (each.used().isBefore(now.minus(GRACE))
                 && !jobs.contains(each.statement())
-                && views(catalog).noneMatch(view -> view.answers() == each.id())) {
+                && !inUse.contains(each.id())) {
               catalog.remove(ViewGeneration.KEYSPACE, ViewGeneration.key(each.id()));
               for (ModelEntry model : catalog.list(Keyspace.MODELS)) {
                 Erasures.add(catalog, keepingAnswers(model.resolve(catalog), each.id()));

@@ -1,6 +1,5 @@
 package dev.lanternfish.store.catalog;
 
-import java.util.HashMap;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlException;
@@ -8,6 +7,7 @@ import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.catalog.CatalogSnapshot.Versioned;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -50,7 +50,8 @@ final class SizeLimits {
 
   /**
    * Values are as deeply nested as in an entry that replaces them, and under their keys as in a
-   * checkpoint. One parser reads all, since each copies the table of the names that others have met.
+   * checkpoint. One parser reads all, since each copies the table of the names that others have
+   * met.
    */
   private static void requireReadable(Change change) {
     if (change.isEmpty()) {
