@@ -152,6 +152,12 @@ public final class Storage implements Scanner, AutoCloseable {
   }
 
   @Override
+  public List<Split> joinSplits(Scan scan, List<Split> splits) {
+    Scan read = ofCopy(scan);
+    return scanner(read).joinSplits(read, splits);
+  }
+
+  @Override
   public PageSource open(Scan scan, Split split) {
     Scan read = ofCopy(scan);
     return scanner(read).open(read, split);

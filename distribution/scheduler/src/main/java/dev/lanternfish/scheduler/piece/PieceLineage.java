@@ -116,6 +116,6 @@ public final class PieceLineage {
   }
 
   private static boolean repeats(@Nullable Expr expr) {
-    return expr == null || !(Functions.isVolatile(expr) || FileFunctions.attachesFile(expr));
+    return expr == null || !(Functions.draws(expr) || FileFunctions.attachesFile(expr));
   }
 }

@@ -144,6 +144,6 @@ public final class FirstInputs {
   }
 
   private static boolean repeats(@Nullable Expr expr) {
-    return expr == null || !Functions.isVolatile(expr);
+    return expr == null || !Functions.draws(expr);
   }
 }

@@ -8,6 +8,7 @@ import dev.lanternfish.plan.Project;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.TextIndex;
 import dev.lanternfish.plan.TopK;
+import dev.lanternfish.tables.spi.Scanner;
 import dev.lanternfish.tables.spi.Split;
 import java.util.List;
 import java.util.Set;
@@ -28,17 +29,17 @@ final class IndexedSplits {
   /**
    * @param inPieces whether a job records which of the splits are done
    */
-  static List<Split> fit(Fragment fragment, List<Split> splits, boolean inPieces) {
+  static List<Split> fit(Fragment fragment, Scanner source, List<Split> splits, boolean inPieces) {
     if (inPieces) {
       return splits;
     }
-    if (ranks(fragment)) {
-      return Split.joinAdjacent(splits);
-    }
     Scan scan = fragment.scan().orElseThrow();
+    if (ranks(fragment)) {
+      return source.joinSplits(scan, splits);
+    }
     if (scan.filter() instanceof Expr filter
         && TextIndex.filtering(filter, scan).findAny().isPresent()) {
-      List<Split> files = Split.joinAdjacent(splits);
+      List<Split> files = source.joinSplits(scan, splits);
       return splits.size() - files.size() >= FEWEST_SAVED ? files : splits;
     }
     return splits;

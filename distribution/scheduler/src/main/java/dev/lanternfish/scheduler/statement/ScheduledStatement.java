@@ -256,7 +256,10 @@ final class ScheduledStatement {
                 .map(
                     scan ->
                         IndexedSplits.fit(
-                            fragment, listSplits(scan), submitter.pieces().isPresent()))
+                            fragment,
+                            node.storage(),
+                            listSplits(scan),
+                            submitter.pieces().isPresent()))
                 .orElse(List.of()));
   }
 

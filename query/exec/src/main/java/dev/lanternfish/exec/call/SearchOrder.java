@@ -57,7 +57,7 @@ public final class SearchOrder {
     return ask.site().function() == ModelFunction.FILTER
             && !ask.site().attachments()
             && ask.arguments().size() == 2
-            && !Functions.isVolatile(ask.arguments().getFirst())
+            && !Functions.draws(ask.arguments().getFirst())
             && ask.arguments().getLast() instanceof Expr.Constant(var _, String question)
         ? Optional.of(question)
         : Optional.empty();

@@ -27,7 +27,7 @@ final class SlicedPages implements Function<Page, Iterator<Page>> {
             transform.input(),
             transform.filter() instanceof Expr filter ? drawnInto(columns, filter) : null,
             transform.projections().stream().map(each -> drawnInto(columns, each)).toList());
-    repeatable = !drawn.isVolatile();
+    repeatable = !drawn.draws();
     drawing =
         new PageProcessor(
             null, repeatable ? columns : Transform.columns(transform.input().types()), statement);

@@ -55,9 +55,9 @@ public record Transform(PlanNode input, @Nullable Expr filter, List<Expr> projec
         || projections.stream().anyMatch(Inflation::isPossible);
   }
 
-  boolean isVolatile() {
-    return (filter != null && Functions.isVolatile(filter))
-        || projections.stream().anyMatch(Functions::isVolatile);
+  boolean draws() {
+    return (filter != null && Functions.draws(filter))
+        || projections.stream().anyMatch(Functions::draws);
   }
 
   /** Whether an output is a column of the input, and the only use of it. */

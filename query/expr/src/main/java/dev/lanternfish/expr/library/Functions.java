@@ -151,6 +151,21 @@ public final class Functions {
   }
 
   /** Whether evaluating the expression twice on one row can give two results. */
+  public static boolean draws(Expr expr) {
+    return (expr instanceof Expr.Call call && draws(call.function(), types(call.arguments())))
+        || expr.arguments().stream().anyMatch(Functions::draws);
+  }
+
+  /** {@code raise_error} is volatile only so that it is never folded. It gives no value. */
+  public static boolean draws(String function, List<SqlType> argumentTypes) {
+    return !function.equals("raise_error") && resolve(function, argumentTypes).isVolatile();
+  }
+
+  /**
+   * Whether the expression must be evaluated where it stands, and not ahead of time or once for
+   * several uses. That holds for one that {@link #draws(Expr)}, and for one that may raise an error
+   * on purpose.
+   */
   public static boolean isVolatile(Expr expr) {
     return (expr instanceof Expr.Call call && signature(call).isVolatile())
         || expr.arguments().stream().anyMatch(Functions::isVolatile);

@@ -199,10 +199,8 @@ public final class Terms {
     return anyPart(term, part -> part instanceof Term.Call call && isVolatileFunction(call));
   }
 
-  /** {@code raise_error} is marked volatile only to keep it from being folded. */
   public static boolean isVolatileFunction(Term.Call call) {
-    return !call.function().equals(RAISE_ERROR)
-        && Functions.resolve(call.function(), types(call.arguments())).isVolatile();
+    return Functions.draws(call.function(), types(call.arguments()));
   }
 
   /** Whether a condition must see just the rows that reach it as written, no more and no fewer. */

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,12 @@ final class SelectList {
   private final Map<Term, Integer> columnOfKey = new HashMap<>();
 
   private final Set<Integer> namedByGroupBy = new HashSet<>();
+
+  /** Those of them that grouping sets give by position or by name. */
+  private final Set<Integer> referredTo = new HashSet<>();
+
+  /** The expression of each column that is a second key with it. */
+  private final Map<Term, Term> originals = new HashMap<>();
 
   SelectList(Scope scope, List<Field> fields) {
     this.scope = scope;
@@ -98,19 +105,58 @@ final class SelectList {
     Scope inGroupBy = scope.in(Clause.GROUP_BY);
     boolean input =
         key instanceof Expression.ColumnName(List<String> parts)
+            && parts.size() == 1
             && Source.find(scope.source().fields(), parts.getFirst()).isPresent();
     int index = input ? written.indexOf(key) : resultColumn(key, "GROUP BY", inGroupBy);
+    Term term = index < 0 ? scope.typing().key(inGroupBy.bind(key)) : asKey(index, inGroupBy);
+    boolean isExpression = input || index < 0 || !isReference(key);
+    if (severalSets && isExpression) {
+      index = firstColumnWith(unnumbered(term), inGroupBy).orElse(index);
+    }
     if (index < 0) {
-      return scope.typing().key(inGroupBy.bind(key));
+      return term;
     }
-    Term term = asKey(index, inGroupBy);
     namedByGroupBy.add(index);
-    if (severalSets && columnOfKey.computeIfAbsent(term, _ -> index) != index) {
-      // Two columns with one expression are two keys, of which a grouping set may have just one.
-      term = Draws.numbered(term, index);
-      terms.set(index, term);
+    if (severalSets && !isExpression) {
+      referredTo.add(index);
     }
-    return term;
+    return severalSets ? keyOfSets(index, inGroupBy) : term;
+  }
+
+  /** Whether a key that is no input column gives a result column's position or name. */
+  private static boolean isReference(Expression key) {
+    return key instanceof Expression.NumberLiteral
+        || (key instanceof Expression.ColumnName(List<String> parts) && parts.size() == 1);
+  }
+
+  /**
+   * An expression stands for the first column that equals it, however they are spelled. Of those
+   * that are not bound yet, only plain columns can be compared, since others may need all the keys.
+   */
+  private OptionalInt firstColumnWith(Term key, Scope place) {
+    return IntStream.range(0, names.size())
+        .filter(i -> terms.get(i) != null || written.get(i) instanceof Expression.ColumnName)
+        .filter(i -> unnumbered(term(i, place)).equals(key))
+        .findFirst();
+  }
+
+  /** Two columns with one expression are two keys, of which a grouping set may have just one. */
+  private Term keyOfSets(int index, Scope place) {
+    Term term = asKey(index, place);
+    int holder = columnOfKey.getOrDefault(term, index);
+    // An expression that took a later column, before this one was bound, meant this one.
+    if (holder == index || (holder > index && !referredTo.contains(holder))) {
+      columnOfKey.put(term, index);
+      return term;
+    }
+    Term own = Draws.numbered(term, index);
+    terms.set(index, own);
+    originals.put(own, term);
+    return own;
+  }
+
+  private Term unnumbered(Term term) {
+    return originals.getOrDefault(term, term);
   }
 
   /** A result column that is a constant is a key only if GROUP BY names it. */

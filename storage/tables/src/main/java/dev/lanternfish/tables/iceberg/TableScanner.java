@@ -166,6 +166,11 @@ public final class TableScanner implements Scanner {
   }
 
   @Override
+  public List<Split> joinSplits(Scan scan, List<Split> splits) {
+    return Split.joinAdjacent(splits);
+  }
+
+  @Override
   public List<SplitGroup> splitLazily(Scan scan) {
     List<ManifestIndex.Candidate> manifests = manifests(scan);
     return manifests.size() <= 1 || !readsNearlyAll(scan, manifests)

@@ -1,5 +1,7 @@
 package dev.lanternfish.tables.postgres;
 
+import static com.google.common.base.Preconditions.checkArgument;
+
 import dev.lanternfish.plan.Limit;
 import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
@@ -55,6 +57,7 @@ public final class PostgresScanner implements Scanner {
 
   @Override
   public PageSource open(Scan scan, Split split) {
+    checkArgument(split.length() <= 1, "a split is one part");
     return ((ScanSource.Remote) scan.source()).snapshot()
             instanceof ScanSource.Remote.Snapshot snapshot
         ? new CopyPages(

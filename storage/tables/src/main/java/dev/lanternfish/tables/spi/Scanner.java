@@ -14,6 +14,11 @@ public interface Scanner {
     return List.of(SplitGroup.of(splits(scan)));
   }
 
+  /** The same rows in one split for each file, if this source can read such splits. */
+  default List<Split> joinSplits(Scan scan, List<Split> splits) {
+    return splits;
+  }
+
   /** Reads the scan's columns of one of its splits. */
   PageSource open(Scan scan, Split split);
 

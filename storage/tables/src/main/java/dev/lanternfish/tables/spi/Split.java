@@ -60,7 +60,7 @@ public record Split(
         List.of());
   }
 
-  /** Joins the splits that follow each other in one file. */
+  /** Joins ranges of bytes that follow each other in one file. See {@link Scanner#joinSplits}. */
   public static List<Split> joinAdjacent(List<Split> splits) {
     List<Split> joined = new ArrayList<>();
     for (Split next : splits) {

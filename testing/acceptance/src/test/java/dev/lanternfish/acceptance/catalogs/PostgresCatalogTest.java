@@ -90,6 +90,30 @@ class PostgresCatalogTest {
     await().until(() -> server.number(SESSIONS) == 0);
   }
 
+  /** Z6452. The plain way joins a copy of the table. */
+  @Test
+  void aJoinThatIsRankedByASearchReadsEveryPart() throws Exception {
+    admin.run(
+        """
+        CREATE TABLE ranked AS SELECT n AS id, 'band' || n || ' of accounts' AS name FROM generate_series(0, 20) n;
+        CREATE INDEX ON ranked USING text (name); CREATE TABLE ranked_ids AS SELECT id FROM ops.public.accounts""");
+    var random = new Random(6452);
+    for (int i = 0; i < 4; i++) {
+      String band = "'band" + (10 + random.nextInt(10)) + "'";
+      String best =
+          "SELECT a.id FROM @ a %s JOIN ranked r ON r.id = a.id / 1000 %s ORDER BY search_score(r.name, %s) DESC, a.id LIMIT 3"
+              .formatted(
+                  i % 2 == 0 ? "" : "LEFT",
+                  i < 2 ? "" : "WHERE search(r.name, " + band + ")",
+                  band);
+
+      assertThat(admin.rows(best.replace("@", "ops.public.accounts")))
+          .as(best)
+          .hasSize(3)
+          .isEqualTo(admin.rows(best.replace("@", "ranked_ids")));
+    }
+  }
+
   private static String uri(String user) {
     return "postgresql://%s@127.0.0.1:%s/postgres"
         .formatted(user, postgres.clientEnvironment().get("PGPORT"));

@@ -12,7 +12,9 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
+import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -200,6 +202,37 @@ class DialectTest {
   void cornersAgree(String subject) throws Exception {
     try (SideBySide both = connect(subject.replace('-', '_'))) {
       statements("corners/" + subject).forEach(sql -> both.compare(sql, Scales.COMPARED));
+      both.assertNoDifference();
+    }
+  }
+
+  /** Z6451 and Z6453. Two other tables have a column with the name of the grouped one. */
+  @Test
+  void groupByFindsAColumnHoweverItIsSpelled() throws Exception {
+    try (SideBySide both = connect("spellings")) {
+      both.setUp(
+          "CREATE TABLE team AS SELECT n AS id, 'r' || n % 2 AS area FROM generate_series(1, 3) n");
+      var random = new Random(SEED);
+      for (int i = 0; i < 80 * SCALE; i++) {
+        boolean plain = random.nextBoolean();
+        Supplier<String> spelled =
+            () ->
+                (plain ? "%s" : "upper(%s)").formatted(random.nextBoolean() ? "area" : "team.area");
+        Supplier<String> key =
+            () ->
+                random.nextInt(3) > 0
+                    ? spelled.get()
+                    : List.of("1", "one", "2", "two").get(random.nextInt(plain ? 4 : 2));
+        String sets =
+            List.of(
+                    "GROUPING SETS ((%s, id), (%s))",
+                    "ROLLUP (%s, %s), id", "%s, id, CUBE (%s)", "%s, %s, id")
+                .get(random.nextInt(4));
+        both.compare(
+            "SELECT %s AS one, %s AS two, id, count(*) FROM team, (SELECT 1 AS team) a, (SELECT 2 AS team) b GROUP BY %s"
+                .formatted(spelled.get(), spelled.get(), sets.formatted(key.get(), key.get())),
+            Scales.COMPARED);
+      }
       both.assertNoDifference();
     }
   }

@@ -19,6 +19,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * A deadline changes no row, and never costs more than none. Each generated query runs as a job
@@ -139,6 +140,35 @@ class GeneratedDeadlinesTest {
             .formatted(CALLS.getFirst().formatted("SELECT * FROM tickets"), slowlyEmpty);
     sql.run("SET small_table_rows = 1");
     assertThat(run(query, "DEADLINE '1 hour'", 1).sold).isZero();
+  }
+
+  /** Z6609. Without its checks, each of these jobs buys all its answers in batches. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void aTargetThatChecksItsRowsCostsNoBatch(int seed) throws SQLException {
+    String answers =
+        pick(new SplittableRandom(seed), CALLS.subList(0, 3)).formatted("TABLE tickets");
+    String write =
+        List.of(
+                "INSERT INTO checked " + answers,
+                "UPDATE checked SET id = id + 1, body = ai_summarize(body)",
+                "MERGE INTO checked c USING tickets t ON c.id = t.id + 1000 WHEN NOT MATCHED THEN INSERT VALUES (t.id, ai_summarize(t.body))")
+            .get(seed);
+    PROVIDER.client().configure(Map.of("share_lines_failed", 0));
+    List<Long> lines = new ArrayList<>();
+    for (String check : List.of("DROP", "SET")) {
+      sql.run("CREATE TABLE checked AS TABLE tickets");
+      sql.run(
+          "ALTER TABLE checked ALTER id %1$s NOT NULL, ALTER body %1$s NOT NULL".formatted(check));
+      sql.run("CLEAR MODEL CACHE");
+      PROVIDER.client().reset();
+      sql.run("SUBMIT JOB checking DEADLINE '1 hour' AS " + write);
+      sql.run("WAIT FOR JOB checking");
+      lines.add(PROVIDER.client().stats().batches.billedLines);
+      sql.run("DROP JOB checking");
+      sql.run("DROP TABLE checked");
+    }
+    assertThat(lines.getLast()).as(write).isEqualTo(lines.getFirst()).isPositive();
   }
 
   private static String maybeAsked(SplittableRandom random, double share, String rows) {
