@@ -2,52 +2,65 @@ package dev.lanternfish.expr.text;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.core.CancellationCheck;
-import java.util.Iterator;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jsoup.nodes.Element;
-import org.jsoup.nodes.Node;
-import org.jsoup.nodes.TextNode;
-import org.jsoup.parser.ParseSettings;
+import org.jsoup.nodes.Entities;
 import org.jsoup.parser.Parser;
-import org.jsoup.parser.StreamParser;
-import org.jsoup.parser.Tag;
-import org.jsoup.parser.TagSet;
-import org.jsoup.select.NodeVisitor;
 
 /**
- * The text of HTML, for {@code strip_html}. It writes out and drops the elements that are complete
- * while it parses, since the whole tree would take many times the memory of its text.
+ * The text of HTML, for {@code strip_html}. It keeps only the open elements that can hide, quote or
+ * lay out text. Each tag of a block parts the words around it, even one that a browser would
+ * ignore.
  */
-public final class HtmlText implements NodeVisitor {
-  private static final Pattern MARKUP =
-      Pattern.compile("<(?:/?[a-zA-Z][a-zA-Z0-9-]*+(?::[a-zA-Z]++)?[\\s/>]|[!?])");
-  private static final Set<String> UNSEEN = Set.of("script", "style", "template", "title");
-  private static final Set<String> RAW = Set.of("script", "style");
-  private static final Set<String> VOID =
-      Set.of(
-          "area", "base", "br", "col", "embed", "hr", "img", "input", "link", "meta", "source",
-          "wbr");
-  private static final Set<String> PARAGRAPHS = Set.of("p", "h1", "h2", "h3", "h4", "h5", "h6");
-  private static final Set<String> CELLS = Set.of("td", "th");
+public final class HtmlText implements HtmlTokens.Listener {
+  private static final Set<String> PARAGRAPHS = names("p h1 h2 h3 h4 h5 h6");
+  private static final Set<String> CELLS = names("td th");
+  private static final Set<String> BOXES =
+      names("td th tbody tfoot thead applet button marquee object select textarea");
+  private static final Set<String> PREFORMATTED = names("pre listing xmp");
   private static final Set<String> LINES =
-      Set.of(
+      names(
           """
-          address article aside blockquote caption center dd details div dl dt fieldset figcaption \
-          figure footer form header hr legend li main nav ol option pre section summary table tr ul"""
-              .split(" "));
-  private static final int ELEMENTS_AT_ONCE = 1024;
+          address article aside blockquote caption center dd details dialog dir div dl dt fieldset \
+          figcaption figure footer form header hgroup hr legend li listing main menu nav ol optgroup \
+          option pre search section summary table tr ul xmp""");
+
+  /** They often lack an end tag, and their end closes no quotation that is written soundly. */
+  private static final Set<String> UNTRACKED = names("dd dt hr optgroup option");
+
+  /** Their names in angle brackets are seldom anything but tags. */
+  private static final Set<String> COMMON =
+      Set.copyOf(
+          Sets.union(
+              PARAGRAPHS,
+              names(
+                  """
+                  a b blockquote body br center div em font head hr html i img li meta ol pre span \
+                  strong table td th tr u ul""")));
+
+  /** An end tag, a declaration, or a start tag with its name and its attributes. */
+  private static final Pattern MARKUP =
+      Pattern.compile(
+          "<(?:/[a-z][\\w:-]*+\\s*+>|!doctype\\s|!--[^<>]*+(?<=--)>|!\\[cdata\\[|\\?xml|([a-z][a-z0-9]*+)([\\s/][^<>]*+)?+>)",
+          Pattern.CASE_INSENSITIVE);
+
+  private static final Pattern ATTRIBUTE = Pattern.compile("[\\w-]++\\s*+=");
+  private static final Pattern ENTITY = Pattern.compile("&(#\\d++|#[xX]\\p{XDigit}++|\\w++);");
   private static final int DEEPEST_ELEMENT = 256;
   private static final int DEEPEST_QUOTE = 16;
 
   private final StringBuilder text = new StringBuilder();
 
-  /** The elements that are written up to their first remaining child. */
-  private final Set<Node> begun = Sets.newIdentityHashSet();
+  /** The open blocks, outermost first. */
+  private final List<String> open = new ArrayList<>();
 
   // How many of these elements are open.
-  private int unseen;
+  private int templates;
   private int quotes;
   private int preformatted;
 
@@ -59,108 +72,126 @@ public final class HtmlText implements NodeVisitor {
 
   private HtmlText() {}
 
-  /** A text without tags keeps its lines and spaces. */
-  public static String of(String html) {
-    return of(html, ELEMENTS_AT_ONCE);
+  private static Set<String> names(String list) {
+    return Set.of(list.split(" "));
   }
 
-  static String of(String html, int elementsAtOnce) {
+  /** A text without tags keeps its lines and spaces. */
+  public static String of(String html) {
     CancellationCheck.spend(2L * html.length());
-    if (!MARKUP.matcher(html).find()) {
-      return Parser.unescapeEntities(html, false).replace("\0", "");
+    if (MARKUP.matcher(html).results().noneMatch(HtmlText::isSurelyMarkup)) {
+      return ENTITY.matcher(html).replaceAll(HtmlText::decoded).replace("\0", "");
     }
     var writer = new HtmlText();
-    try (StreamParser parser = new StreamParser(parser()).parse(html, "")) {
-      Iterator<Element> complete = parser.iterator();
-      for (int count = 1; complete.hasNext(); count++) {
-        Element element = complete.next();
-        CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
-        if (count % elementsAtOnce == 0 && element.ownerDocument() != null) {
-          writer.writeAllBefore(element);
-        }
-      }
-      parser.document().traverse(writer);
-    }
+    HtmlTokens.read(html, writer);
     return writer.text.toString();
   }
 
-  /**
-   * Tags nest as they are written. A browser's parser repairs bad markup by adding to earlier
-   * elements, which here would be gone.
-   */
-  private static Parser parser() {
-    TagSet tags =
-        new TagSet()
-            .onNewTag(
-                tag -> {
-                  if (RAW.contains(tag.normalName())) {
-                    tag.set(Tag.Data);
-                  } else if (VOID.contains(tag.normalName())) {
-                    tag.set(Tag.Void);
-                  }
-                });
-    return Parser.xmlParser()
-        .settings(ParseSettings.htmlDefault)
-        .tagSet(tags)
-        .setMaxDepth(DEEPEST_ELEMENT);
+  /** Neither {@code List<String>} nor {@code if a<b and c>d} is. */
+  private static boolean isSurelyMarkup(MatchResult found) {
+    if (!(found.group(1) instanceof String name)) {
+      return true;
+    }
+    String attributes = found.group(2) == null ? "" : found.group(2).strip();
+    boolean common = COMMON.contains(name.toLowerCase(Locale.ROOT));
+    return attributes.contains("=\"")
+        || attributes.equals("/")
+        || (common && ATTRIBUTE.matcher(attributes).lookingAt())
+        || (common && attributes.isEmpty() && !name.matches("[ABIU]|[A-Z][a-z]{2,}"));
   }
 
-  private void writeAllBefore(Node node) {
-    if (node.parentNode() instanceof Node parent) {
-      writeAllBefore(parent);
-      head(parent, 0);
-      begun.add(parent);
-      List<Node> earlier = parent.childNodes().subList(0, node.siblingIndex());
-      earlier.forEach(sibling -> sibling.traverse(this));
-      earlier.reversed().forEach(Node::remove);
+  /** Only a whole name counts, since a link may hold {@code &region=eu}. */
+  private static String decoded(MatchResult entity) {
+    CancellationCheck.spend(CancellationCheck.OBJECT_BYTES);
+    boolean known = entity.group(1).startsWith("#") || Entities.isNamedEntity(entity.group(1));
+    return Matcher.quoteReplacement(
+        known ? Parser.unescapeEntities(entity.group(), false) : entity.group());
+  }
+
+  @Override
+  public void start(String name) {
+    if (name.equals("tr")) {
+      close(innermost("tr"));
+    }
+    if (name.equals("tr") || CELLS.contains(name)) {
+      close(Math.max(innermost("td"), innermost("th")));
+    } else if (name.equals("li") && !open.isEmpty() && open.getLast().equals("li")) {
+      close(open.size() - 1);
+    }
+    part(name);
+    if (isTracked(name) && open.size() < DEEPEST_ELEMENT) {
+      open.add(name);
+      count(name, 1);
     }
   }
 
   @Override
-  public void head(Node node, int depth) {
-    if (node instanceof TextNode words && unseen == 0) {
-      write(words.getWholeText());
-    } else if (node.nameIs("br") && unseen == 0) {
-      newlines++;
-    } else if (node instanceof Element && !begun.contains(node)) {
-      cross(node.normalName(), 1);
+  public void end(String name) {
+    if (isTracked(name)) {
+      close(name.equals("template") ? open.lastIndexOf(name) : innermost(name));
+    }
+    part(name);
+  }
+
+  private static boolean isTracked(String name) {
+    return (LINES.contains(name) && !UNTRACKED.contains(name))
+        || CELLS.contains(name)
+        || name.equals("template");
+  }
+
+  /** The place of an open element, or -1. No tag reaches out of a table or a template. */
+  private int innermost(String name) {
+    for (int i = open.size() - 1; i >= 0; i--) {
+      String each = open.get(i);
+      if (each.equals(name)) {
+        return i;
+      } else if (each.equals("table") || each.equals("template")) {
+        break;
+      }
+    }
+    return -1;
+  }
+
+  /** Closes the element at a place, and all that are in it. */
+  private void close(int place) {
+    while (place >= 0 && open.size() > place) {
+      String name = open.removeLast();
+      count(name, -1);
+      part(name);
     }
   }
 
-  @Override
-  public void tail(Node node, int depth) {
-    if (node instanceof Element) {
-      begun.remove(node);
-      cross(node.normalName(), -1);
-    }
-  }
-
-  /** Enters (1) or leaves (-1) an element. */
-  private void cross(String element, int step) {
-    unseen += UNSEEN.contains(element) ? step : 0;
+  private void count(String element, int step) {
+    templates += element.equals("template") ? step : 0;
     quotes += element.equals("blockquote") ? step : 0;
-    preformatted += element.equals("pre") ? step : 0;
-    if (unseen == 0) {
-      space |= CELLS.contains(element);
+    preformatted += PREFORMATTED.contains(element) ? step : 0;
+  }
+
+  /** Owes the space or the lines that one of an element's tags stands for. */
+  private void part(String element) {
+    if (templates == 0) {
+      space |= BOXES.contains(element);
       newlines =
-          Math.max(newlines, PARAGRAPHS.contains(element) ? 2 : LINES.contains(element) ? 1 : 0);
+          element.equals("br")
+              ? newlines + 1
+              : Math.max(
+                  newlines, PARAGRAPHS.contains(element) ? 2 : LINES.contains(element) ? 1 : 0);
     }
   }
 
-  private void write(String words) {
+  @Override
+  public void text(String words) {
     CancellationCheck.spend(words.length());
-    for (int i = 0; i < words.length(); i++) {
+    for (int i = 0; templates == 0 && i < words.length(); i++) {
       char next = words.charAt(i);
-      if (next == '\n' && preformatted > 0) {
-        newlines++;
-      } else if (next <= ' ' || next == '\u00a0') {
-        if (preformatted > 0 && (next == ' ' || next == '\t')) {
-          append(next);
-        } else {
-          space |= newlines == 0 && preformatted == 0;
-        }
-      } else {
+      if (next > ' ' && next != '\u00a0') {
         append(next);
+      } else if (preformatted == 0) {
+        space |= newlines == 0;
+      } else if (next == '\n' || next == '\r') {
+        newlines += words.startsWith("\r\n", i) ? 0 : 1;
+      } else {
+        append(next == '\t' ? next : ' ');
       }
     }
   }

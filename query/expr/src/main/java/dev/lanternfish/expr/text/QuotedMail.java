@@ -13,29 +13,40 @@ public final class QuotedMail {
 
   private static final int LINES_OF_AN_ATTRIBUTION = 3;
   private static final int LINES_OF_A_HEADER = 6;
+  private static final int LINES_OF_A_SIGNATURE = 10;
 
-  private static final Pattern ATTRIBUTION_START = line("(On|Am|Le|El|Il|Op|Em) .*");
-  private static final Pattern ATTRIBUTION =
-      line(".*\\b(wrote|writes|a écrit|escribió|ha scritto|escreveu|(schrieb|schreef) [^:]*)\\h?:");
-  private static final Pattern ADDRESS_OR_TIME = Pattern.compile("\\w@\\w|\\d:\\d\\d");
   private static final Pattern ORIGINAL =
       line(
-          "-{2,} ?(Original Message|Ursprüngliche Nachricht|Message d'origine|Mensaje original) ?-{2,}");
+          """
+          (> ?)?-{2,} ?(Original Message|Ursprüngliche Nachricht|Message d'origine|Mensaje original|\
+          Messaggio originale|Oorspronkelijk bericht|Mensagem original) ?-{2,}""");
   private static final Pattern RULE = line("[_-]{8,}");
   private static final Pattern FROM = line("\\*?(From|Von|De|Da|Van)\\h?:.+");
   private static final Pattern DATE =
       line("\\*?(Sent|Date|Gesendet|Datum|Envoyé|Enviado( el)?|Inviato|Verzonden)\\h?:.*\\d.*");
   private static final Pattern SUBJECT =
       line("\\*?(Subject|Betreff|Objet|Asunto|Oggetto|Onderwerp|Assunto)\\h?:.*");
-  private static final Pattern FORWARD_SUBJECT = line("[^:]*:\\*?\\h*(Fwd?|WG|TR|RV)\\h?:.*");
-  private static final Pattern FORWARD =
+  private static final Pattern FORWARD_SUBJECT =
+      line("[^:]*:\\*?\\h*(\\[[^]]*]\\h*)?\\[?(Fwd?|WG|TR|RV|I|ENC|Doorst|VB|VS|VL|PD)\\h?:.*");
+  private static final String FORWARDED =
+      "forwarded|forwarding|fwd|weitergeleitet|transféré|réexpédié|reenviad|inoltrat|doorgestuurd|encaminhad";
+  private static final Pattern FORWARD = line("(?=.*+(?<=:|--)).*(" + FORWARDED + ").*");
+  private static final Pattern TITLE = line("(> ?)?-{2,}+.*\\pL.*--");
+  private static final Pattern FIELD = line("(> ?)?\\*?\\pL[\\pL\\h-]{0,30}[:：].+");
+
+  /** With such a word, a writer may point at the message under their own. */
+  private static final Pattern POINTER =
       line(
-          "(> ?)?(Begin forwarded message:|-{2,} ?(Forwarded message|Weitergeleitete Nachricht|Message transféré|Mensaje reenviado)\\b.*-{2,})");
+          "\\b(below|inline|in-line|unten|ci-dessous|plus bas|abajo|sotto|hieronder|abaixo|fyi|"
+              + FORWARDED
+              + ")");
+
+  private static final Pattern POSTSCRIPT = line("P\\.?P?\\.? ?S\\b.*");
   private static final Pattern DEVICE =
       line(
           """
           (Sent from|Sent via|Von|Envoyé de|Envoyé depuis|Enviado desde|Enviado do|Inviato da|Get Outlook for)\
-          ( [\\w&,!'-]+){0,7}? (iPhone|iPad|iOS|Android|BlackBerry|Galaxy|Pixel|Windows|Outlook|\
+          ( (?-i:[A-Z0-9])[\\w&,!'-]*| my| meinem| mon| mi| meu| for| mobile){0,7}? (iPhone|iPad|iOS|Android|BlackBerry|Galaxy|Pixel|Windows|Outlook|\
           smartphone|phone|tablet|device)( \\w?\\d+| gesendet)?\\.?( ?<\\S+>)?""");
 
   private final String mail;
@@ -46,64 +57,106 @@ public final class QuotedMail {
 
   private boolean hasDropped;
 
+  /** Whether a line that was kept may point at an earlier message. */
+  private boolean pointsBelow;
+
+  /** The last line with words that has no mark and follows a quotation, or -1. */
+  private final int lastReply;
+
   private QuotedMail(String mail) {
     this.mail = mail;
+    lastReply = findLastReply();
   }
 
   private static Pattern line(String pattern) {
-    return Pattern.compile(pattern, Pattern.CASE_INSENSITIVE);
+    return Pattern.compile(pattern, Pattern.CASE_INSENSITIVE | Pattern.UNICODE_CASE);
   }
 
-  /** A text with nothing to drop is returned as it is. */
+  /** A text with nothing to drop, or nothing to keep, is returned as it is. */
   public static String strip(String mail) {
     CancellationCheck.spend(2L * mail.length());
     var reader = new QuotedMail(mail);
     reader.read();
-    return reader.hasDropped ? reader.kept.toString().stripTrailing() : mail;
+    String kept = reader.kept.toString().stripTrailing();
+    return reader.hasDropped && !kept.isEmpty() ? kept : mail;
   }
 
   /** Lines are known by the index of their start. */
   private void read() {
-    boolean inSignature = false;
+    int restOfSignature = 0;
     boolean inQuotation = false;
     for (int line = 0; line < mail.length(); ) {
       CancellationCheck.spend(1);
       int next = after(line);
       if (isBlank(line)) {
-        if (!inSignature && !(afterGap && (kept.isEmpty() || endsWithBlankLine()))) {
+        if (restOfSignature == 0 && !(afterGap && (kept.isEmpty() || endsWithBlankLine()))) {
           kept.append(mail, line, next);
         }
+        inQuotation = false;
         line = next;
         continue;
       }
-      int attributed = afterAttribution(line);
-      if (isForward(line) && !(inQuotation && isQuoted(line))) {
+      if (!(inQuotation && isQuoted(line)) && isForward(line)) {
         kept.append(mail, line, mail.length());
         return;
       }
+      int attributed = afterAttribution(line);
       if (isQuoted(line) || (attributed > line && isQuoted(wordsFrom(attributed)))) {
         drop();
-        next = isQuoted(line) ? next : attributed;
-        inSignature = false;
+        next = isQuoted(line) ? next : wordsFrom(attributed);
+        restOfSignature = 0;
         inQuotation = true;
       } else if (startsEarlierMessage(line, attributed)) {
-        if (kept.toString().isBlank()) {
-          // With no words of its own, it passes that message on.
+        if (line < lastReply) {
+          restOfSignature = 0;
+          keep(line);
+        } else if (introducesWhatFollows()) {
+          // The writer passes that message on, or has replied inside it.
           kept.append(mail, line, mail.length());
+          return;
         } else {
           drop();
+          return;
         }
-        return;
-      } else if (inSignature || isSignatureMark(line) || namesDevice(line)) {
+      } else if (isSignatureMark(line) || namesDevice(line)) {
         drop();
-        inSignature = true;
+        restOfSignature = LINES_OF_A_SIGNATURE;
+      } else if (restOfSignature > 0 && !is(POSTSCRIPT, line)) {
+        drop();
+        restOfSignature--;
       } else {
-        kept.append(mail, line, next);
-        afterGap = false;
+        keep(line);
+        restOfSignature = 0;
         inQuotation = false;
       }
       line = next;
     }
+  }
+
+  private void keep(int line) {
+    kept.append(mail, line, after(line));
+    afterGap = false;
+    pointsBelow = pointsBelow || POINTER.matcher(mail).region(line, after(line)).find();
+  }
+
+  private boolean introducesWhatFollows() {
+    String words = kept.toString().strip();
+    return pointsBelow || words.isEmpty() || words.endsWith(":");
+  }
+
+  private int findLastReply() {
+    int found = -1;
+    boolean quoted = false;
+    for (int line = 0; line < mail.length(); line = after(line)) {
+      CancellationCheck.spend(1);
+      if (isQuoted(line)) {
+        quoted = true;
+      } else if (quoted && !isBlank(line)) {
+        found = line;
+        quoted = false;
+      }
+    }
+    return found;
   }
 
   private void drop() {
@@ -146,8 +199,11 @@ public final class QuotedMail {
     return found;
   }
 
+  /** A line such as ">100 EUR are missing" is not. */
   private boolean isQuoted(int line) {
-    return mail.startsWith(">", firstCharacter(line));
+    int first = firstCharacter(line);
+    return mail.startsWith(">", first)
+        && !(first + 1 < mail.length() && Character.isDigit(mail.charAt(first + 1)));
   }
 
   private boolean isSignatureMark(int line) {
@@ -169,35 +225,53 @@ public final class QuotedMail {
 
   /** The line after an "On Monday, Ana wrote:" that starts here, or else this one. */
   private int afterAttribution(int line) {
-    int most = is(ATTRIBUTION_START, line) ? LINES_OF_AN_ATTRIBUTION : 1;
-    int end = line;
-    for (int lines = 0; lines < most && !isBlank(end) && !isQuoted(end); lines++) {
-      if (lines > 0 && is(ATTRIBUTION_START, end)) {
-        break;
+    int end = after(line);
+    int lines = Attributions.isDated(heading(line, end)) ? LINES_OF_AN_ATTRIBUTION : 1;
+    while (!Attributions.isOne(heading(line, end))) {
+      if (--lines == 0 || !Attributions.mayContinueIn(heading(end, after(end)))) {
+        return line;
       }
       end = after(end);
-      String heading = heading(line, end);
-      if (heading.endsWith(":")
-          && ATTRIBUTION.matcher(heading).matches()
-          && (lines == 0 || ADDRESS_OR_TIME.matcher(heading).find())) {
-        return end;
-      }
     }
-    return line;
+    return end;
   }
 
+  /** A mark in an unknown language is known by the mail's header that follows it. */
   private boolean isForward(int line) {
+    String heading = heading(line, after(line));
+    boolean mayBeMark =
+        TITLE.matcher(heading).matches()
+            ? !is(ORIGINAL, line)
+            : heading.endsWith(":") && isQuoted(line) && !Attributions.isOne(unquoted(heading));
     return is(FORWARD, line)
+        || (mayBeMark && startsHeader(firstWordsAfter(line)))
+        || (isQuoted(line) && startsHeader(line))
         || (subjectOfHeader(line) >= 0 && is(FORWARD_SUBJECT, subjectOfHeader(line)));
   }
 
-  /** Whether all from here on is an earlier message, which has no marks of its own. */
+  private static String unquoted(String heading) {
+    return heading.substring(1).strip();
+  }
+
+  /** Passes over blank lines, and over a few that have only a quotation's mark. */
+  private int firstWordsAfter(int line) {
+    int found = wordsFrom(after(line));
+    for (int i = 0; i < LINES_OF_A_HEADER && heading(found, after(found)).equals(">"); i++) {
+      found = after(found);
+    }
+    return found;
+  }
+
+  private boolean startsHeader(int line) {
+    return is(FIELD, line) && is(FIELD, after(line));
+  }
+
+  /** Whether an earlier message starts here, which has no marks of its own. */
   private boolean startsEarlierMessage(int line, int attributed) {
+    String heading = heading(line, attributed);
     return is(ORIGINAL, line)
         || subjectOfHeader(line) >= 0
-        || (attributed > line
-            && is(ATTRIBUTION_START, line)
-            && ADDRESS_OR_TIME.matcher(heading(line, attributed)).find());
+        || (Attributions.isDated(heading) && Attributions.hasAddress(heading));
   }
 
   /** The subject's line in a mail's header that starts here, or -1. */

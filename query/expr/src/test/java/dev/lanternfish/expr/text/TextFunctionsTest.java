@@ -10,6 +10,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.jsoup.Jsoup;
+import org.jsoup.nodes.Document;
+import org.jsoup.nodes.TextNode;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,34 +47,69 @@ class TextFunctionsTest {
           Ana <ana@example.com> wrote:~> 1 < 2 &amp;  3                    | Ana <ana@example.com> wrote:~> 1 < 2 &  3
           <HEAD><META x><?xml y?><BODY><P>a<BR/>b<img src=">"><o:p>c</o:p><![endif]> | a~bc
           <p>unclosed <i                                                   | unclosed
+          <p>Hello,<?xml:namespace prefix = o ns = "urn:x" /></p><p>Refund | Hello,~~Refund
+          <p>order 12</br>34</p>56</p>78                                   | order 12~34~~56~~78
+          <pre>4471&nbsp;12.50</pre>                                       | 4471 12.50
+          When qty<limit you charge~twice                                  | When qty<limit you charge~twice
+          List<String> and List<B>~if a<b and c>d, a <script> tag~fails    | List<String> and List<B>~if a<b and c>d, a <script> tag~fails
+          /?a=1&region=eu&currency=EUR&notify;&euro;&#36;                  | /?a=1&region=eu&currency=EUR&notify;€$
+          <title/><script src="a"/><p>a<title>b<p>c                        | ab~~c
+          <div><blockquote>a</div>b<table><td><blockquote>c<td>d</table>e  | > a~b~> c~d~e
+          <blockquote><table><td>a</blockquote>b</table>c</blockquote>d    | > a~> b~> c~d
           """)
   void htmlGivesItsText(String html, String text) {
     assertThat(HtmlText.of(lines(html))).isEqualTo(lines(text));
   }
 
-  /** Tags open and close at random. A browser would show the same words. */
+  /**
+   * Z6100 and Z6107. Tags open and close at random. The tree that a browser builds has the same
+   * words, though it may move some out of a table, and joins some that a stray tag parts.
+   */
   @Test
-  void writingWhileParsingLosesAndRepeatsNoWord() {
+  void badMarkupLosesRepeatsAndJoinsNoWord() {
     List<String> tags =
-        List.of("p", "div", "b", "a", "blockquote", "li", "br", "table", "td", "pre");
+        List.of("p div b a span o:p blockquote li ul br table tr td pre h1 button".split(" "));
+    List<String> forms =
+        List.of(
+            "<%s>",
+            "<%s>",
+            "</%s>",
+            "</%s x='>'>",
+            "<%s title=\"a>b\" c=d'e f = 'g>'/>",
+            "<%s =\" a=b\">",
+            "<?%s:namespace prefix = \"o\" />",
+            "<!%s \">",
+            "<![if %s]>",
+            "</ %s>",
+            "<!-- <%s> -- > --!>",
+            "<!--><%s>",
+            "<style><%s></stylex></STYLE >",
+            "<title><!--<%s></title>");
     for (int seed = 0; seed < 2000; seed++) {
       var random = new Random(seed);
-      var html = new StringBuilder("<html>");
-      for (int part = 0; part < 60; part++) {
-        html.append(oneOf(random, List.of("<%s>", "<%s>", "</%s>")).formatted(oneOf(random, tags)));
-        html.append(random.nextBoolean() ? " w" + part + " " : "");
+      var html = new StringBuilder("<html><body>");
+      for (int part = 0; part < 40; part++) {
+        html.append(oneOf(random, forms).formatted(oneOf(random, tags)));
+        html.append(
+            oneOf(random, List.of("", "w#.", "w#.", "&nbsp;w#.&amp; ")).replace("#", "" + part));
       }
-      assertThat(wordsOf(HtmlText.of(html.toString(), 1 + seed % 4)))
+      List<String> shown = wordsOfTree(html.toString());
+      List<String> words = wordsOf(HtmlText.of(html.toString()));
+
+      assertThat(String.join("", words).replace("&", "").split("\\."))
           .as("%s", html)
-          .containsExactlyInAnyOrderElementsOf(wordsOf(Jsoup.parse(html.toString()).text()));
+          .containsExactlyInAnyOrder(String.join("", shown).replace("&", "").split("\\."));
+      assertThat(words)
+          .as("%s", html)
+          .allMatch(word -> shown.stream().anyMatch(whole -> whole.contains(word)));
     }
   }
 
   @Test
-  void writingWhileParsingGivesTheSameTextOfSoundHtml() {
+  void soundHtmlHasTheWordsOfItsTree() {
     for (int seed = 0; seed < 300; seed++) {
       String html = nested(new Random(seed), 5);
-      assertThat(HtmlText.of(html, 1 + seed % 4)).isEqualTo(HtmlText.of(html, Integer.MAX_VALUE));
+      assertThat(wordsOf(HtmlText.of(html))).as(html).isEqualTo(wordsOfTree(html));
     }
   }
 
@@ -88,8 +125,17 @@ class TextFunctionsTest {
     return html + "</" + tag + ">";
   }
 
+  /** By the tree of jsoup's HTML parser, in which a block parts words. */
+  private static List<String> wordsOfTree(String html) {
+    Document tree = Jsoup.parse(html);
+    tree.select("title").remove();
+    tree.select("p, div, blockquote, li, ul, br, table, tr, td, pre, h1, button")
+        .forEach(block -> block.before(new TextNode(" ")).after(new TextNode(" ")));
+    return wordsOf(tree.wholeText());
+  }
+
   private static List<String> wordsOf(String text) {
-    return List.of(text.replaceAll("[>\\s]+", " ").strip().split(" ", -1));
+    return List.of(text.replaceAll("[>\\s\\h]+", " ").strip().split(" ", -1));
   }
 
   /** A mail is put together from parts, of which it is known whether they must stay. */
@@ -101,7 +147,12 @@ class TextFunctionsTest {
             "On Monday my bank wrote:~that it was blocked.",
             "Sent from my phone, but it never arrived.",
             "From: London~Date: 3 May~To: Paris",
-            "--~A dash, and 2 > 1.");
+            "--~A dash, and 2 > 1.",
+            "On 3 May at 10:30 I ordered a lamp.~It came broken~Your colleague wrote:~it ships.",
+            "On 3 May at 10:30 DHL wrote:~Parcel lost.~~I want a refund.",
+            "Am I right that at 10:30 help@example.com wrote:~no?",
+            ">100 EUR are missing.",
+            "Sent via courier the broken phone");
     List<String> quotations =
         List.of(
             "> Did you try again?~>~> > No.",
@@ -115,11 +166,17 @@ class TextFunctionsTest {
         List.of(
             "-----Original Message-----~Hello",
             "________________________________~From: Ana~Sent: 5 January~To: Bo~Subject: Card~~Hello",
-            "On 5 Jan, at 09:12, Ana wrote:~~Hello");
+            "On 5 Jan, at 09:12, Ana <ana@example.com> wrote:~~Hello");
     List<String> forwards =
         List.of(
             "---------- Forwarded message ---------~From: Ana~Date: 5 Jan~Subject: Card~~Hi~> Old",
             "Begin forwarded message:~~> From: Ana~> Hello",
+            "---------- Message transféré ---------~De : Ana~Date : 4 janvier~Objet : Colis~~Salut",
+            "-------- Välitetty viesti --------~From: Ana~Date: 5 Jan~Subject: Card~~Hei",
+            "> Välitetty viesti alkaa:~>~> Lähettäjä: Ana <ana@example.com>~> Aihe: Kortti~>~> Hei",
+            "Forwarded message:~~> Hello",
+            "> Von: Ana <ana@example.com>~> Betreff: Paket~>~> Hallo",
+            "Da: Ana~Inviato: 5 gennaio~Oggetto: I: Carta~~Ciao",
             "From: Ana~Sent: 5 January~Subject: FW: Card~~Hello");
     for (int seed = 0; seed < 2000; seed++) {
       var random = new Random(seed);
@@ -145,6 +202,29 @@ class TextFunctionsTest {
           .as(text)
           .isEqualTo(String.join("~~", kept).replace("~", end));
     }
+  }
+
+  /** Z6102 and Z6412. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          On Friday I paid twice.~Refund one.~Bo <bo@example.com> wrote:~> More? | On Friday I paid twice.~Refund one.
+          On 3 May at 10:30 I paid twice~Bo wrote:~> More?~No                    | On 3 May at 10:30 I paid twice~No
+          It broke and your colleague wrote:~> We ship.~No                       | It broke and your colleague wrote:~No
+          It broke. Bo wrote:~> We ship.~No                                      | It broke. Bo wrote:~No
+          Hi~-----Original Message-----~> Which order?~4471~> A swap?~No         | Hi~-----Original Message-----~4471~No
+          Hi~-----Original Message-----~Which order?~> An older one              | Hi
+          See below.~-----Original Message-----~Which order? 4471                | See below.~-----Original Message-----~Which order? 4471
+          I got this:~From: Bo~Date: 5 May~Subject: Card~~Pay                    | I got this:~From: Bo~Date: 5 May~Subject: Card~~Pay
+          Hi~-- ~Ana~P.S. Refund me.                                             | Hi~P.S. Refund me.
+          Bo wrote:~> Only his words                                             | Bo wrote:~> Only his words
+          Sí~El mar, 5 ene 2027 a las 9:12, ana (<ana@example.com>) escribió:~> Hola | Sí
+          """)
+  void whatIsInDoubtStays(String mail, String kept) {
+    assertThat(QuotedMail.strip(lines(mail))).isEqualTo(lines(kept));
   }
 
   @Test
@@ -212,6 +292,11 @@ class TextFunctionsTest {
         "<a ",
         "&",
         "</x>",
+        "<title>",
+        "<div></li>",
+        "&amp;<i>",
+        "> a:~",
+        "-- a --~",
         "<p>a",
         "On a~",
         "> ",
