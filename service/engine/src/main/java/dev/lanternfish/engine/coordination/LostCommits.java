@@ -25,6 +25,11 @@ public final class LostCommits {
   private static final Method<Long, Boolean> UNDECIDED =
       new Method<>("commits.undecided", Long.class, Boolean.class, Coordinators.TIMEOUT);
 
+  private record JobDoubt(String user, long entry) {}
+
+  private static final Method<JobDoubt, Boolean> JOB_UNDECIDED =
+      new Method<>("commits.job-undecided", JobDoubt.class, Boolean.class, Coordinators.TIMEOUT);
+
   private static final Method<Peer, Boolean> ALIVE =
       new Method<>("commits.alive", Peer.class, Boolean.class, Coordinators.PATIENCE);
   private static final Method<Peer, Boolean> SIGN_OFF =
@@ -42,6 +47,9 @@ public final class LostCommits {
   /** The settlings that are under way, by the version that was read. */
   private final Map<Long, CompletableFuture<CatalogSnapshot>> settlings = new ConcurrentHashMap<>();
 
+  /** By user, the last entry that may hold a command on a job for which they were told 08007. */
+  private final Map<String, Long> jobDoubts = new ConcurrentHashMap<>();
+
   public LostCommits(Catalog catalog, Coordinators coordinators) {
     this.catalog = catalog;
     this.coordinators = coordinators;
@@ -49,6 +57,12 @@ public final class LostCommits {
         UNDECIDED,
         number -> {
           catalog.settleBeforeReading(number);
+          return true;
+        });
+    coordinators.answer(
+        JOB_UNDECIDED,
+        doubt -> {
+          jobDoubts.merge(doubt.user(), doubt.entry(), Math::max);
           return true;
         });
     coordinators.answer(
@@ -73,6 +87,18 @@ public final class LostCommits {
    */
   void announce() {
     coordinators.askAll(UNDECIDED, catalog.lastUndecided());
+  }
+
+  /** Follows that for a command on a job, since the list of jobs can be read without the store. */
+  public void announceJobOf(String user) {
+    var doubt = new JobDoubt(user, catalog.lastUndecided());
+    jobDoubts.merge(user, doubt.entry(), Math::max);
+    coordinators.askAll(JOB_UNDECIDED, doubt);
+  }
+
+  /** Whether the catalog as last read may lack the outcome of such a command of this user's. */
+  public boolean hasJobInDoubt(String user) {
+    return jobDoubts.getOrDefault(user, 0L) > catalog.cached().version();
   }
 
   /** Any entry that this coordinator has sent follows a version that it has read. */

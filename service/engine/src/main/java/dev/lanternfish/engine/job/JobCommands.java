@@ -14,6 +14,7 @@ import dev.lanternfish.engine.activity.TrackedStatement;
 import dev.lanternfish.engine.batch.BatchEntry;
 import dev.lanternfish.engine.batch.BatchOrder;
 import dev.lanternfish.engine.coordination.ClientCommit;
+import dev.lanternfish.engine.coordination.LostCommits;
 import dev.lanternfish.engine.query.FileSources;
 import dev.lanternfish.engine.query.ResolvedNames;
 import dev.lanternfish.engine.query.Result;
@@ -421,17 +422,24 @@ public final class JobCommands {
           Change change = edit.changeOf(latest.with(recalled));
           return change.isEmpty() ? change : recalled.and(change).and(keepRecord.changeOf(latest));
         };
-    var _ =
-        new ClientCommit(
-                scope.services().lostCommits(), scope.tracked()::checkNotCancelled, _ -> {})
-            .run(
-                propose ->
-                    store.commit(
-                        latest -> {
-                          Change change = update.apply(latest);
-                          propose.run();
-                          return change;
-                        }));
+    LostCommits lost = scope.services().lostCommits();
+    try {
+      var _ =
+          new ClientCommit(lost, scope.tracked()::checkNotCancelled, _ -> {})
+              .run(
+                  propose ->
+                      store.commit(
+                          latest -> {
+                            Change change = update.apply(latest);
+                            propose.run();
+                            return change;
+                          }));
+    } catch (SqlException e) {
+      if (e.state() == SqlState.TRANSACTION_RESOLUTION_UNKNOWN) {
+        lost.announceJobOf(scope.login());
+      }
+      throw e;
+    }
   }
 
   private static JobEntry owned(CatalogView catalog, String name, Principal principal) {

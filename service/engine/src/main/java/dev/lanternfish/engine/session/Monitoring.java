@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.session;
 
+import com.google.common.collect.Sets;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.core.SqlException;
@@ -24,6 +25,7 @@ final class Monitoring {
   private static final Duration SILENCE = Duration.ofSeconds(2);
   private static final Pattern SIGNAL = Pattern.compile("(?i)pg_(cancel|terminate)_backend");
   private static final Set<String> LIVE_TABLES = Set.of("jobs", "job_time", "queries", "nodes");
+  private static final Set<String> JOB_TABLES = Set.of("jobs", "job_time");
   private static final Pattern LIVE_TABLE =
       Pattern.compile("(?i)\\b(" + String.join("|", LIVE_TABLES) + ")\\b");
 
@@ -68,12 +70,17 @@ final class Monitoring {
     var scope =
         new StatementScope(statement.services(), statement.caller(), trial, statement.parameters());
     var catalog = new StatementCatalog(scope);
+    // The user may be looking for that command's outcome, which only the store can settle.
+    Set<String> live =
+        statement.services().lostCommits().hasJobInDoubt(statement.login())
+            ? Sets.difference(LIVE_TABLES, JOB_TABLES)
+            : LIVE_TABLES;
     try {
       new Queries(scope).binder(catalog).bind(query, scope.parameters());
       return (maySignal(query) || !catalog.dependencies(Map.of()).isEmpty())
           && catalog.dependencies(Map.of()).stream()
               .map(Dependency::target)
-              .allMatch(name -> "system".equals(name.schema()) && LIVE_TABLES.contains(name.name()))
+              .allMatch(name -> "system".equals(name.schema()) && live.contains(name.name()))
           && trial.needs().stream()
               .allMatch(
                   need ->

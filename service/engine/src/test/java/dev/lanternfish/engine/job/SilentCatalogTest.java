@@ -19,6 +19,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -319,6 +320,45 @@ class SilentCatalogTest {
       }
 
       assertThat(landed.join()).isFalse();
+    }
+  }
+
+  @Test
+  void onlyTheUserWhoseSubmitIsInDoubtMustWaitToListJobs() throws Exception {
+    var sent = new AtomicBoolean();
+    var silent =
+        new InMemoryStore() {
+          @Override
+          public boolean putIfAbsent(String key, byte[] content) {
+            if (key.contains("/log/")
+                && (sent.get() || new String(content, UTF_8).contains("/late\""))) {
+              sent.set(true);
+              catalogAnswers.join();
+            }
+            return super.putIfAbsent(key, content);
+          }
+        };
+    try (var node = new ScriptedCoordinator("node", silent);
+        LocalSession session = node.coordinator.openLocal(Bootstrap.ADMINISTRATOR, "test")) {
+      session.query("CREATE USER ann");
+      session.query("SET statement_timeout = '3s'");
+      catalogAnswers = new CompletableFuture<>();
+      try (LocalSession ann = node.coordinator.openLocal("ann", "test")) {
+        SqlException error = null;
+        while (!sent.get()) {
+          error = session.run("SUBMIT JOB late AS CREATE TABLE t AS SELECT 1", 1).join().error();
+        }
+        assertThat(error).hasMessageContaining("may or may not");
+
+        assertTimesOut(session, "SELECT name FROM system.jobs");
+        assertThat(node.hasStartedAPlan()).isFalse();
+
+        var jobs = ann.run("SELECT name FROM system.jobs", 10);
+        node.endNextPlan();
+        assertThat(jobs.join().error()).isNull();
+      } finally {
+        catalogAnswers.complete(null);
+      }
     }
   }
 
