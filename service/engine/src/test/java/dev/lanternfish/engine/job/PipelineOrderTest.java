@@ -85,6 +85,7 @@ class PipelineOrderTest {
 
   private void commit(String name) {
     await()
+        .pollInterval(Duration.ofMillis(2))
         .atMost(Duration.ofMinutes(1))
         .until(
             () -> {
