@@ -422,6 +422,40 @@ class QuarantineTest {
   }
 
   @Test
+  void aLookWithoutAVerdictIsNotRememberedUnderOtherOptions() throws IOException {
+    arrive("a", "{");
+    assertFails(() -> load("json", "lossy", "maybe"), SqlState.INVALID_PARAMETER_VALUE, "lossy");
+    load("json", "lossy", "true");
+    assertThat(states()).isEqualTo(Map.of("a", "quarantined"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFileThatIsMendedAsItWasLoadedLeavesTheQuarantine(boolean isForgottenMeanwhile)
+      throws IOException {
+    String whole = text("json", LongStream.of(1));
+    for (String content : List.of(whole, "{")) {
+      arrive("a", content);
+      load("json", "on_change", "reload");
+    }
+    arrive("a", whole);
+    try (Transaction slow = node.tables.begin()) {
+      stage(node, slow, "json", "on_change", "reload");
+      if (isForgottenMeanwhile) {
+        node.commit(work -> assertThat(work.forgetLoads(T, drop + "/a")).isOne());
+      }
+      slow.commit();
+    }
+    load("json", "on_change", "reload");
+
+    assertThat(states()).isEqualTo(Map.of("a", "loaded"));
+    assertThat(ids()).hasSize(isForgottenMeanwhile ? 2 : 1);
+    try (Transaction work = node.tables.begin()) {
+      assertThat(choose(node, "json", drop, work.loadRecord(T)).recordsNothing()).isTrue();
+    }
+  }
+
+  @Test
   void aLoadedFileThatBreaksIsStillKnownToHaveBeenLoaded() throws IOException {
     arrive("a", text("json", LongStream.of(1)));
     load("json");

@@ -73,8 +73,8 @@ class ConsolePipelinesTest extends InBrowser {
     eventually(() -> assertThat(text(step("enrich"))).contains("failed"));
     eventually(
         () -> assertThat(text(step(last))).contains("waits for \"enrich\", which has failed"));
-    sql.run("SET max_model_calls = 100");
-    sql.run("RESUME JOB enrich");
+    runFor("SET max_model_calls = 100", "SET");
+    confirm("enrich", "Resume");
     eventually(() -> assertThat(text(step(last))).contains("committed"));
     eventually(
         () ->
@@ -88,6 +88,27 @@ class ConsolePipelinesTest extends InBrowser {
         () ->
             assertThat(sql.number("SELECT count(*) FROM answers WHERE answer = 'last'"))
                 .isEqualTo(2));
+
+    confirm("totals", "Run");
+    eventually(() -> assertThat(text("#problem")).contains("will not follow", last));
+  }
+
+  @Test
+  void aCancelThatMissesAScheduledRunSaysSo() throws Exception {
+    sql.run("CREATE TABLE missed (id int)");
+    sql.run("SUBMIT JOB missed SCHEDULE '0 0 1 1 *' AS INSERT INTO missed VALUES (1)");
+    sql.run("RUN JOB missed");
+    sql.run("WAIT FOR JOB missed");
+    String run =
+        sql.rows("SELECT query_id FROM system.jobs WHERE name = 'missed'").getFirst().getFirst();
+    String token =
+        post(0, "sign-in", "", Map.of("user", "ana", "password", "her-password"))
+            .path("token")
+            .asText();
+
+    assertThat(post(0, "cancel-job", token, Map.of("id", "missed", "queryId", run)).toString())
+        .contains("Too late", "paused");
+    sql.run("DROP JOB missed");
   }
 
   @Test
