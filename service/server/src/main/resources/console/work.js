@@ -86,7 +86,9 @@ async function start(verb, row) {
   const [step] = records(await call("step", { id: row.name }));
   if (!step) throw new Error("That job has been dropped.");
   const question = `${verb} ${row.user_name}'s job ${row.name}${RESTS[verb](step)}?`;
-  if (await confirmed(question, step.sql, "Leave it", `${verb} it`)) await call(`${verb.toLowerCase()}-job`, { id: row.name });
+  if (!(await confirmed(question, step.sql, "Leave it", `${verb} it`))) return;
+  const { notices } = await call(`${verb.toLowerCase()}-job`, { id: row.name });
+  show("#problem", notices.join(" "));
 }
 
 /** The buttons of a schedule, as its state allows. */

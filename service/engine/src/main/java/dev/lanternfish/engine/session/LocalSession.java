@@ -1,6 +1,7 @@
 package dev.lanternfish.engine.session;
 
 import com.google.common.collect.EvictingQueue;
+import dev.lanternfish.catalog.settings.Settings;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.expr.Expr;
@@ -62,6 +63,7 @@ public final class LocalSession implements AutoCloseable {
   private CallStats wasted = CallStats.ZERO;
 
   private volatile Session.Status status = Session.Status.IDLE;
+  private volatile Settings chosen = Settings.DEFAULT;
 
   LocalSession(EngineSession session, CollectingClient client) {
     this.session = session;
@@ -111,6 +113,17 @@ public final class LocalSession implements AutoCloseable {
       throw outcome.error();
     }
     return outcome.results().getFirst();
+  }
+
+  /** Sets what RESUME JOB would take from another session, as of that one's last request. */
+  public void takePolicyAndBudgetsOf(LocalSession other) {
+    Settings.DEFAULT
+        .withPolicyAndBudgetsOf(other.chosen)
+        .values()
+        .forEach(
+            (setting, value) -> {
+              var _ = query("SET %s = '%s'".formatted(setting.sqlName(), value));
+            });
   }
 
   /** Does nothing if nothing runs. The script's outcome says whether it came in time. */
@@ -168,6 +181,7 @@ public final class LocalSession implements AutoCloseable {
     }
     session.requestAnswered();
     status = session.status();
+    chosen = session.chosenSettings();
     Set<String> undone =
         writes.keySet().stream()
             .filter(id -> writes.get(id) == QueryInfo.State.ROLLED_BACK && !failed.contains(id))

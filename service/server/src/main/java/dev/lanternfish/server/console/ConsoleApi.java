@@ -222,7 +222,7 @@ final class ConsoleApi {
       case "cancel-statement" -> cancelStatement(signIn, id);
       case "cancel-job" -> cancelJob(signIn, id, body.path("queryId").asText());
       case "run-job" -> runApart(signIn, "RUN JOB " + quoted(id, "\""));
-      case "resume-job" -> runApart(signIn, "RESUME JOB " + quoted(id, "\""));
+      case "resume-job" -> resumeJob(signIn, id);
       default -> Reply.error(404, "No such action.");
     };
   }
@@ -268,7 +268,11 @@ final class ConsoleApi {
       var job = rows.getFirst();
       if ("t".equals(job.getLast())) {
         // A schedule is known only by its name.
-        return runApart(signIn, "CANCEL JOB " + quoted(name, "\""));
+        Reply paused = runApart(signIn, "CANCEL JOB " + quoted(name, "\""));
+        return session.query(sql, name, queryId).rows().stream()
+                .anyMatch(run -> "committed".equals(run.get(1)))
+            ? Reply.error(409, "Too late: that run had committed. Its schedule is now paused.")
+            : paused;
       }
       return "t".equals(job.getFirst())
           ? runApart(signIn, "CANCEL QUERY " + quoted(queryId, "'"))
@@ -279,8 +283,19 @@ final class ConsoleApi {
   /** The query box's session may be busy, or in a failed transaction. */
   private Reply runApart(SignIn signIn, String sql) {
     try (LocalSession session = coordinator.openLocal(signIn.user(), signIn.address())) {
-      return Reply.ok(Rows.of(session.query(sql)));
+      return run(session, sql);
     }
+  }
+
+  private Reply resumeJob(SignIn signIn, String name) {
+    try (LocalSession session = coordinator.openLocal(signIn.user(), signIn.address())) {
+      session.takePolicyAndBudgetsOf(signIn.box().session());
+      return run(session, "RESUME JOB " + quoted(name, "\""));
+    }
+  }
+
+  private static Reply run(LocalSession session, String sql) {
+    return Reply.ok(Map.of("notices", session.query(sql).notices()));
   }
 
   private static Reply signedOut() {

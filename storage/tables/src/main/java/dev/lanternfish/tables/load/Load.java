@@ -98,6 +98,11 @@ public record Load(ScanSource.Files source) {
 
   /** The new files that it leaves out, since they are malformed. */
   public List<QuarantinedFile> quarantined() {
+    return quarantineChanges().stream().filter(file -> !file.ended()).toList();
+  }
+
+  /** The quarantines that it begins or ends. */
+  List<QuarantinedFile> quarantineChanges() {
     return List.of(
         Json.read(
             source.options().getOrDefault(QUARANTINES, "[]").getBytes(UTF_8),

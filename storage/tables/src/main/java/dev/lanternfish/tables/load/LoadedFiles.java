@@ -173,14 +173,15 @@ public final class LoadedFiles {
       return entry(now).map(Entry::part);
     }
 
-    /** Empty once the table has loaded another version of the file. */
+    /** Empty once the table has loaded another version of the file, or the loaded one is back. */
     Optional<QuarantinedFile> quarantined(ScanSource.File now) {
       String plain = Locations.plain(now.uri());
       return newestFirst.stream()
           .map(each -> each.quarantined.get(plain))
           .filter(Objects::nonNull)
           .findFirst()
-          .filter(held -> Objects.equals(held.loadedBefore(), file(now).orElse(null)));
+          .filter(
+              held -> !held.ended() && Objects.equals(held.loadedBefore(), file(now).orElse(null)));
     }
 
     /** A loaded file whose later version is in quarantine counts as quarantined. */
@@ -343,7 +344,7 @@ public final class LoadedFiles {
                 Stream.concat(
                         in(newest).dueForDigest().reversed().stream(), accepted(loads, in(newest)))
                     .map(file -> locations.resolve(file).withDigest(file)),
-                loads.stream().flatMap(load -> load.quarantined().stream())),
+                loads.stream().flatMap(load -> load.quarantineChanges().stream())),
             keys.get());
     List<Segment> parts = newest.dueForMerge();
     if (parts.isEmpty()) {

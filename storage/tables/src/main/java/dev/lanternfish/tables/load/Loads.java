@@ -19,9 +19,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
 
 /** Chooses the files of calls with {@code only_new}. Thread-safe; methods block. */
 public final class Loads {
@@ -72,6 +75,7 @@ public final class Loads {
     LoadedFiles.Lookup loaded = segments.in(record);
     Optional<String> formerPart = FilePart.former(call, loaded.feeds());
     var anyInDoubt = new AtomicBoolean();
+    Queue<QuarantinedFile> mended = new ConcurrentLinkedQueue<>();
     Map<String, ScanSource.File> onePerFolder = new ConcurrentHashMap<>();
     List<ScanSource.File> files =
         locations
@@ -84,18 +88,21 @@ public final class Loads {
                     requireSkipped(now, onChange);
                     anyInDoubt.set(true);
                   }
-                  return loaded
-                          .file(now)
-                          .map(then -> isReloaded(at, loaded.withDigest(then), now, onChange))
-                          .orElse(true)
-                      && !(quarantines && Quarantine.holds(call, loaded, at, now));
+                  if (loaded.file(now).orElse(null) instanceof ScanSource.File then
+                      && !isReloaded(at, loaded.withDigest(then), now, onChange)) {
+                    if (onChange != OnChange.SKIP) {
+                      loaded.quarantined(now).ifPresent(held -> mended.add(held.asEnded()));
+                    }
+                    return false;
+                  }
+                  return !(quarantines && Quarantine.holds(call, loaded, at, now));
                 });
     List<QuarantinedFile> malformed =
         quarantines ? quarantine.find(call, files, loaded) : List.of();
     Set<ScanSource.File> left = malformed.stream().map(QuarantinedFile::file).collect(toSet());
     ScanSource.Files found =
         describe(call, files.stream().filter(file -> !left.contains(file)).toList(), loaded)
-            .quarantining(malformed)
+            .quarantining(Stream.concat(malformed.stream(), mended.stream()).toList())
             .source();
     var load = new Load(FileListing.notingFormerFolders(found, List.copyOf(onePerFolder.values())));
     return anyInDoubt.get() ? load.acceptingFilesInDoubt() : load;
@@ -153,7 +160,7 @@ public final class Loads {
     files.forEach(file -> requireSamePart(call, loaded, formerPart, file));
     return describe(
             call, files.stream().filter(file -> !loaded.hasOvertaken(load, file)).toList(), loaded)
-        .quarantining(load.quarantined());
+        .quarantining(load.quarantineChanges());
   }
 
   /** Each file that a record has, once. */

@@ -18,6 +18,7 @@ import dev.lanternfish.tables.text.TextOptions;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -60,7 +61,9 @@ final class Quarantine {
 
   private static final Duration CANCEL_POLL = Duration.ofMillis(50);
 
-  private record Reading(ScanSource.File file, String how, Set<String> knownNames) {}
+  /** Any option may be what ends a look with no verdict. */
+  private record Reading(
+      ScanSource.File file, String format, Map<String, String> options, Set<String> knownNames) {}
 
   private final FileScreen screen;
 
@@ -139,7 +142,7 @@ final class Quarantine {
       LoadedFiles.Lookup loaded,
       Set<String> knownNames,
       CompletableFuture<SqlException> stopped) {
-    var reading = new Reading(file, readingOf(call), knownNames);
+    var reading = new Reading(file, call.format(), call.options().values(), knownNames);
     if (sound.getIfPresent(reading) != null) {
       return Optional.empty();
     }
@@ -154,11 +157,12 @@ final class Quarantine {
           error ->
               new QuarantinedFile(
                   file,
-                  reading.how,
+                  readingOf(call),
                   error.state(),
                   Ascii.truncate(String.valueOf(error.getMessage()), LONGEST_ERROR, "..."),
                   loaded.file(file).orElse(null),
-                  Instant.now()));
+                  Instant.now(),
+                  false));
     }
   }
 
