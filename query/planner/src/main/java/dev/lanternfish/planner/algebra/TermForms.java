@@ -1,13 +1,18 @@
 package dev.lanternfish.planner.algebra;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Streams;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.logical.Rel;
+import dev.lanternfish.plan.logical.SharedQuery;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /**
  * Compares the terms of a bound query up to their aliases, the variables of their subqueries and
@@ -29,7 +34,16 @@ public final class TermForms {
 
   /** Takes the nodes whose variables the terms may use. */
   public TermForms(List<Rel> nodes) {
+    Multiset<SharedQuery> readings = HashMultiset.create();
+    nodes.stream()
+        .flatMap(
+            node -> node instanceof Rel.Shared reader ? Stream.of(reader.query()) : Stream.empty())
+        .forEach(readings::add);
     for (Rel node : nodes) {
+      // Two readings of one query have different rows.
+      if (node instanceof Rel.Shared reader && readings.count(reader.query()) == 1) {
+        Streams.forEachPair(reader.variables().stream(), reader.columns().stream(), aliases::put);
+      }
       if (node instanceof Rel.Compute compute) {
         compute.assignments().stream()
             .filter(one -> !Terms.draws(one.value()))

@@ -249,9 +249,9 @@ public final class KeyRandomAnswers {
     } else {
       parts = List.of(whole(left), whole(right));
     }
-    // A side that is padded with NULLs has no answers in those rows.
-    Map<Term, Term> known = new HashMap<>(join.kind() == JoinKind.FULL ? Map.of() : left.calls());
-    if (join.kind() == JoinKind.INNER) {
+    // Only a test of a side's call can repeat it above, and that must be about the same answer.
+    Map<Term, Term> known = new HashMap<>(left.calls());
+    if (hasPairs) {
       known.putAll(right.calls());
     }
     var keys = new CallKeys(joined, parts, outer, known);

@@ -420,10 +420,12 @@ class RandomAnswersOfViewsTest {
             "SELECT ai_source(@), @ FROM notes",
             "SELECT @ FROM notes WHERE ai_error(@) IS NULL",
             "SELECT ai_source(@), ai_error(@) FROM notes",
-            "SELECT a, ai_error(@) FROM (SELECT id, body, @ AS a FROM notes) notes");
+            "SELECT a, ai_error(@) FROM (SELECT id, body, @ AS a FROM notes) notes",
+            "WITH w AS (SELECT id, body, @ AS a FROM notes) SELECT a, ai_error(@) FROM w notes",
+            "SELECT a, ai_error(@) FROM generate_series(1, 9) g LEFT JOIN (SELECT id, body, @ AS a FROM notes) notes ON g = id");
     sql.run("SET model_error_policy = 'null'");
     for (String text : texts) {
-      for (int i = 0; i < 2; i++) {
+      for (int i = 0; i < 3; i++) {
         String query = shapes.get(random.nextInt(shapes.size())).replace("@", DRAW.formatted(text));
         long before = numbers.replies();
 
