@@ -49,6 +49,9 @@ public interface BinderCatalog {
     return Optional.empty();
   }
 
+  /** Is told of each table that is read in FROM, as opposed to the target's rows that change. */
+  default void noteSource(Relation.Table table) {}
+
   /** Is told of each policy's condition once it is bound. Fails with 0A000 if it calls a model. */
   default void checkPolicy(Query condition) {}
 

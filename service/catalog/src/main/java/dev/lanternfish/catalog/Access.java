@@ -88,6 +88,11 @@ public record Access(
         columns.holders(Privilege.SELECT));
   }
 
+  /** Whether anyone but its owner may read it. */
+  public boolean hasOtherReaders() {
+    return readers().anyMatch(reader -> !reader.equals(owner));
+  }
+
   /** Without a role that no longer exists, so that a later one of its name gets nothing. */
   public Access without(String role, String heir) {
     return (owner.equals(role) ? withOwner(heir) : this).revokeAll(role);

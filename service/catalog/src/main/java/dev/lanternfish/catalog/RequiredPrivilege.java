@@ -70,6 +70,10 @@ public sealed interface RequiredPrivilege {
      */
     public static Optional<RequiredPrivilege> into(
         RelationEntry target, Collection<RequiredPrivilege> needs, boolean underRole) {
+      boolean amongRows =
+          needs.stream()
+              .anyMatch(
+                  need -> need instanceof AsSource from && from.table().oid() == target.oid());
       List<RequiredPrivilege> reads =
           needs.stream()
               .filter(
@@ -78,7 +82,7 @@ public sealed interface RequiredPrivilege {
                           || need instanceof OnLocation
                           || (need instanceof OnRelation on
                               && on.privilege() == Privilege.SELECT
-                              && on.relation().oid() != target.oid()))
+                              && (amongRows || on.relation().oid() != target.oid())))
               .flatMap(need -> Stream.concat(Stream.of(need), schemaOf(need).stream()))
               .map(need -> underRole ? forAllRows(need) : need)
               .toList();
@@ -149,6 +153,15 @@ public sealed interface RequiredPrivilege {
           .map(read -> role.equals(writer.name()) ? read : forAllRows(read))
           .allMatch(read -> read.isMet(catalog, reader));
     }
+  }
+
+  /**
+   * Marks a table with row-level security as read in FROM, which needs nothing more by itself. A
+   * {@link Copy} into that table can then move values into rows that other readers see.
+   */
+  record AsSource(RelationEntry table) implements RequiredPrivilege {
+    @Override
+    public void check(CatalogView catalog, Principal user) {}
   }
 
   private static boolean mayShare(CatalogView catalog, Principal user) {
@@ -250,9 +263,10 @@ public sealed interface RequiredPrivilege {
    * To go on applying a policy that uses this view or function, which may be replaced by a narrower
    * one.
    */
-  record SameDefinition(RelationEntry used) implements RequiredPrivilege {
+  record SameDefinition(Definition definition) implements RequiredPrivilege {
     @Override
     public void check(CatalogView catalog, Principal user) {
+      RelationEntry used = definition.entry();
       // A policy that was created again with the same text uses whatever has that name now.
       Optional<RelationEntry> namesake = catalog.get(Keyspace.RELATIONS, used.key());
       Stream<RelationEntry> renamed =
@@ -261,16 +275,12 @@ public sealed interface RequiredPrivilege {
               : catalog.list(Keyspace.RELATIONS, used.schema()).stream()
                   .filter(found -> found.oid() == used.oid());
       if (Stream.concat(namesake.stream(), renamed)
-          .anyMatch(now -> !textOf(now).equals(textOf(used)))) {
+          .anyMatch(now -> !definition.isKeptBy(now, catalog))) {
         throw new SqlException(
             SqlState.INSUFFICIENT_PRIVILEGE,
             "permission denied: a policy uses %s %s, which was replaced after this statement's snapshot"
                 .formatted(used.kind(), used.name()));
       }
-    }
-
-    private static Optional<String> textOf(RelationEntry entry) {
-      return entry.query().map(RelationEntry.View::sql);
     }
   }
 

@@ -94,6 +94,7 @@ final class TableBinder {
 
   private static Rel allowedRows(Relation.Table table, Rel.Scan scan, Environment environment) {
     BinderCatalog catalog = environment.catalog();
+    catalog.noteSource(table);
     RowPolicies policies = catalog.policies(table, Privilege.SELECT).orElse(null);
     if (environment.stored()
         && !(policies == null ? catalog.isOpenToUser(table) : policies.openToUser())) {

@@ -1,7 +1,5 @@
 package dev.lanternfish.engine.access;
 
-import static java.util.function.Predicate.not;
-
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
@@ -170,7 +168,7 @@ public final class Authorizer {
   /** A change that may show a table's readers more rows is as good as a grant. */
   private Stream<RequiredPrivilege> widening(QualifiedName table) {
     return scope.names().find(table).stream()
-        .filter(found -> found.access().readers().anyMatch(not(found.access().owner()::equals)))
+        .filter(found -> found.access().hasOtherReaders())
         .map(_ -> new RequiredPrivilege.Sharing());
   }
 

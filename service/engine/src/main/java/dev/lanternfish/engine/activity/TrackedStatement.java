@@ -527,6 +527,7 @@ public final class TrackedStatement {
     long estimatedCalls = 0;
     CallStats calls = spentBefore;
     Map<Answer.Reason, Long> failedRows = Map.of();
+    boolean hidden = false;
     for (Run run : runs) {
       ExecutionStats stats = run.stats().get();
       calls = run.callsBySite(stats).values().stream().reduce(calls, CallStats::plus);
@@ -538,7 +539,9 @@ public final class TrackedStatement {
         continue;
       }
       fraction = Math.min(stats.progress(), ALMOST_DONE);
-      rowsDone = stats.rowsDone();
+      // The plans that then rewrite a table's files would count its hidden rows.
+      rowsDone = hidden && run.plan().showsRows() ? rowsDone : stats.rowsDone();
+      hidden |= !run.plan().showsRows();
       failedRows = run.plan().plan().callSites().isEmpty() ? failedRows : stats.failedRows();
       estimatedCalls = Math.max(estimatedCalls, run.plan().estimatedCalls());
     }

@@ -6,9 +6,11 @@ import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.Policy;
 import dev.lanternfish.catalog.RelationEntry;
+import dev.lanternfish.catalog.RequiredPrivilege;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.query.StatementScope;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import java.util.Collection;
 import java.util.List;
@@ -92,6 +94,14 @@ record DependentPolicies(Predicate<Dependency> isBroken) {
                       .withRowSecurity(old -> PolicyCommands.without(old, each.policy()))));
     }
     return found;
+  }
+
+  /** Without a restrictive policy, its table's readers see more, as after a grant. */
+  static void requireMayDrop(StatementScope scope, List<Found> dropped) {
+    if (dropped.stream()
+        .anyMatch(each -> each.policy().restrictive() && each.table().access().hasOtherReaders())) {
+      scope.require(new RequiredPrivilege.Sharing());
+    }
   }
 
   /** Tells the policies that name a relation of a change to it. */

@@ -265,10 +265,12 @@ public final class RelationCommands {
   private void dropAndAnnounce(List<RelationEntry> relations, boolean cascade) {
     Cascade others = drop(scope.transaction(), relations, cascade);
     announceCascade(others.views());
-    announceDropped(others.policies());
+    checkAndAnnounce(others.policies());
   }
 
-  void announceDropped(List<DependentPolicies.Found> policies) {
+  /** Takes the policies that a drop has cascaded to. */
+  void checkAndAnnounce(List<DependentPolicies.Found> policies) {
+    DependentPolicies.requireMayDrop(scope, policies);
     scope.noteChanged(Lists.transform(policies, DependentPolicies.Found::table));
     policies.forEach(
         each -> scope.caller().notice(Notice.of("drop cascades to " + each.describe())));

@@ -225,7 +225,7 @@ public final class TableAlterations {
                   "the views that use column " + name,
                   catalog -> Dependents.ofColumn(catalog, relation, position)));
       new RelationCommands(scope)
-          .announceDropped(
+          .checkAndAnnounce(
               DependentPolicies.ofColumn(relation, position).drop(scope.transaction()));
     }
     requireUnused(position, SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "drop column " + name);

@@ -3,6 +3,7 @@ package dev.lanternfish.engine.query;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.AllowedRows;
 import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Definition;
 import dev.lanternfish.catalog.Dependency;
 import dev.lanternfish.catalog.DroppedRelation;
 import dev.lanternfish.catalog.Keyspace;
@@ -71,7 +72,10 @@ final class AppliedPolicies {
   /** What the views and functions in a condition say is part of its policy. */
   static void requireSameDefinitions(StatementScope scope, RelationEntry.View condition) {
     StaleViews.definitionsIn(scope.catalog(), condition.reads(scope.catalog()))
-        .forEach(used -> scope.require(new RequiredPrivilege.SameDefinition(used)));
+        .forEach(
+            used ->
+                scope.require(
+                    new RequiredPrivilege.SameDefinition(Definition.of(used, scope.catalog()))));
   }
 
   /**
@@ -107,6 +111,7 @@ final class AppliedPolicies {
       return Optional.empty();
     }
     Principal user = scope.principal();
+    var tested = new TestedPrivileges(scope);
     Term role = arguments.get(arguments.size() - 2);
     boolean ofUser =
         arguments.size() == 2
@@ -116,12 +121,12 @@ final class AppliedPolicies {
         role instanceof Term.Literal(_, String constant)
             ? scope.catalog().contains(Keyspace.ROLES, constant)
             : Equality.isText(role.type());
-    if (user.administrator() || !ofUser || !isName) {
+    if (tested.reader().administrator() || !ofUser || !isName) {
       return Optional.empty();
     }
-    new TestedPrivileges(scope).requireGroups();
+    tested.requireGroups();
     String roles =
-        user.roles().stream()
+        tested.reader().roles().stream()
             .filter(each -> !each.equals(Access.PUBLIC))
             .sorted()
             .map(each -> "'" + each.replace("'", "''") + "'")

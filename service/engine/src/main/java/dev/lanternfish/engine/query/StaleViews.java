@@ -1,10 +1,12 @@
 package dev.lanternfish.engine.query;
 
 import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Definition;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.Principal;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RequiredPrivilege;
+import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
@@ -14,9 +16,9 @@ import java.util.Collection;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A transaction takes its views from its snapshot, but reads catalogs and files as they are now. A
@@ -41,8 +43,8 @@ final class StaleViews {
   }
 
   /**
-   * A view may have been narrowed before it was granted, so a grant that is newer than the snapshot
-   * opens only the view as it is now.
+   * A view may have been narrowed before it was granted, and rows or columns removed. So a grant
+   * that is newer than the snapshot opens only a relation that is still as it was then.
    *
    * @param held the need as the statement's role must meet it
    */
@@ -50,10 +52,29 @@ final class StaleViews {
       StatementScope scope, RequiredPrivilege need, RequiredPrivilege held) {
     CatalogView snapshot = scope.catalog();
     if (need instanceof RequiredPrivilege.OnRelation on
-        && on.relation().body() instanceof RelationEntry.View
+        && on.readsRows()
         && !scope.caller().keepsWhatItReads()
         && !held.isMet(snapshot, Principal.evenIfDropped(snapshot, scope.role()))) {
-      requireUnchanged(scope, definitionsIn(snapshot, List.of(on.relation())));
+      Set<RelationEntry> definitions = definitionsIn(snapshot, List.of(on.relation()));
+      requireUnchanged(scope, definitions);
+      Stream.concat(
+              Stream.of(on.relation()),
+              definitions.stream()
+                  .flatMap(used -> used.query().stream())
+                  .flatMap(query -> query.reads(snapshot).stream()))
+          .filter(relation -> relation.body() instanceof RelationEntry.Stored)
+          .forEach(table -> requireSameRows(scope, table));
+    }
+  }
+
+  private static void requireSameRows(StatementScope scope, RelationEntry table) {
+    SqlTransaction work = scope.transaction();
+    // Under policies, the transaction may already have seen fewer of its rows.
+    if (table.access().rowSecurity().enabled()
+        || work.latest(table.tableName()).filter(work.table(table)::hasContentOf).isEmpty()) {
+      throw new ConflictException(
+          "%s \"%s\" was opened to this user after the transaction's snapshot, and has changed or has policies"
+              .formatted(table.kind(), table.name()));
     }
   }
 
@@ -72,10 +93,11 @@ final class StaleViews {
   }
 
   private static void requireUnchanged(StatementScope scope, Collection<RelationEntry> views) {
-    List<RelationEntry> newest = scope.caller().definitions().list(Keyspace.RELATIONS);
+    CatalogView newest = scope.caller().definitions();
     for (RelationEntry view : views) {
-      if (newest.stream()
-          .noneMatch(now -> now.oid() == view.oid() && textOf(now).equals(textOf(view)))) {
+      Definition then = Definition.of(view, scope.catalog());
+      if (newest.list(Keyspace.RELATIONS).stream()
+          .noneMatch(now -> now.oid() == view.oid() && then.isKeptBy(now, newest))) {
         throw new ConflictException(
             "another transaction dropped or replaced %s \"%s\""
                 .formatted(view.kind(), view.name()));
@@ -108,7 +130,7 @@ final class StaleViews {
     RelationEntry now =
         newest.list(Keyspace.RELATIONS).stream()
             .filter(found -> found.oid() == view.oid() || found.key().equals(view.key()))
-            .filter(found -> textOf(found).equals(textOf(view)))
+            .filter(found -> Definition.of(view, scope.catalog()).isKeptBy(found, newest))
             .findFirst()
             .orElseThrow(
                 () ->
@@ -139,9 +161,5 @@ final class StaleViews {
       case RequiredPrivilege.OnLocation _, RequiredPrivilege.Administrator _ -> true;
       default -> false;
     };
-  }
-
-  private static Optional<String> textOf(RelationEntry view) {
-    return view.query().map(RelationEntry.View::sql);
   }
 }

@@ -317,7 +317,7 @@ public final class StatementCatalog implements BinderCatalog {
     if (scope.principal().administrator()) {
       scope.require(scope.forCurrentUser(SystemCatalog.SIGHT_OF_ALL));
     } else if (place.inOthersView()) {
-      new TestedPrivileges(scope).requireGroups();
+      TestedPrivileges.ofUserAndLogin(scope).forEach(TestedPrivileges::requireGroups);
       if (!place.testsPrivilege()) {
         new TestedPrivileges(scope).requireShownBy(name);
       }
@@ -332,6 +332,16 @@ public final class StatementCatalog implements BinderCatalog {
   /** The policies are those of whoever {@link #require} asks for the privilege. */
   private AllowedRows allowedRows(RelationEntry table, Privilege command) {
     return place.allowedRows(table, command, scope);
+  }
+
+  @Override
+  public void noteSource(Relation.Table table) {
+    if (place.lender().isEmpty() && scope.system().table(table.name()).isEmpty()) {
+      RelationEntry entry = entry(table.name());
+      if (entry.access().rowSecurity().enabled()) {
+        scope.tracked().need(new RequiredPrivilege.AsSource(entry));
+      }
+    }
   }
 
   @Override
@@ -473,7 +483,7 @@ public final class StatementCatalog implements BinderCatalog {
   @Override
   public BinderCatalog insideCatalogFunction(String name) {
     if (place.inOthersView()) {
-      new TestedPrivileges(scope).requireTestedBy(name);
+      TestedPrivileges.ofUserAndLogin(scope).forEach(tested -> tested.requireTestedBy(name));
     }
     if (!SystemCatalog.testsPrivilege(name)) {
       return this;

@@ -126,6 +126,11 @@ public record StatementScope(
     }
   }
 
+  /** As {@link #require}, of the one who logged in. */
+  void requireOfLogin(RequiredPrivilege need) {
+    require(login(), need);
+  }
+
   private void require(String role, RequiredPrivilege need) {
     CatalogView definitions = caller.definitions();
     Principal principal = Principal.of(definitions, role);

@@ -11,7 +11,9 @@ import dev.lanternfish.catalog.settings.Setting;
 import dev.lanternfish.sql.CatalogFunction;
 import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.sql.syntax.QualifiedName;
+import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /**
@@ -29,14 +31,34 @@ final class TestedPrivileges {
           "enabled_roles",
           "applicable_roles");
 
-  private final StatementScope scope;
   private final CatalogView snapshot;
   private final Principal reader;
 
+  private final Consumer<RequiredPrivilege> require;
+
   TestedPrivileges(StatementScope scope) {
-    this.scope = scope;
+    this(scope, scope.viewer().user(), need -> scope.require(scope.forCurrentUser(need)));
+  }
+
+  private TestedPrivileges(StatementScope scope, String role, Consumer<RequiredPrivilege> require) {
+    this.require = require;
     this.snapshot = scope.transaction().earliest().catalog();
-    this.reader = Principal.evenIfDropped(snapshot, scope.viewer().user());
+    this.reader = Principal.evenIfDropped(snapshot, role);
+  }
+
+  /** Under SET ROLE, a view may test {@code session_user} as well as {@code current_user}. */
+  static List<TestedPrivileges> ofUserAndLogin(StatementScope scope) {
+    Viewer viewer = scope.viewer();
+    return viewer.login().equals(viewer.user())
+        ? List.of(new TestedPrivileges(scope))
+        : List.of(
+            new TestedPrivileges(scope),
+            new TestedPrivileges(scope, viewer.login(), scope::requireOfLogin));
+  }
+
+  /** As the snapshot has them. */
+  Principal reader() {
+    return reader;
   }
 
   /** For a view that reads any built-in table, as {@code pg_has_role} does. */
@@ -132,10 +154,9 @@ final class TestedPrivileges {
   }
 
   private void require(Stream<RequiredPrivilege> held) {
-    scope.require(
-        scope.forCurrentUser(
-            reader.administrator()
-                ? SystemCatalog.SIGHT_OF_ALL
-                : new RequiredPrivilege.AllOf(held.toList())));
+    require.accept(
+        reader.administrator()
+            ? SystemCatalog.SIGHT_OF_ALL
+            : new RequiredPrivilege.AllOf(held.toList()));
   }
 }

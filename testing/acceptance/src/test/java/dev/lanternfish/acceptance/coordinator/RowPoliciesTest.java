@@ -33,6 +33,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import org.assertj.core.data.Percentage;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -399,6 +401,28 @@ class RowPoliciesTest {
     assertThat(count(ana, "t")).isEqualTo(8);
   }
 
+  /** Z6605. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "CREATE OR REPLACE FUNCTION shows(n int, most int DEFAULT 8) RETURNS boolean STABLE RETURN n <= least(most, (TABLE top))",
+        "ALTER TABLE limits RENAME TO old; CREATE TABLE limits AS SELECT 8 AS n; CREATE OR REPLACE VIEW top AS TABLE limits"
+      })
+  void soDoesReplacingItWithTheSameText(String replacement) throws Exception {
+    keeper.run(
+        """
+        CREATE TABLE limits AS SELECT 100 AS n; CREATE VIEW top AS TABLE limits; GRANT SELECT ON top TO ana;
+        CREATE FUNCTION shows(n int, most int DEFAULT 100) RETURNS boolean STABLE RETURN n <= least(most, (TABLE top));
+        ALTER POLICY by_region ON t USING (shows(id))""");
+    ana.run("BEGIN; DECLARE c CURSOR FOR TABLE t; FETCH 1 c");
+    keeper.run("CREATE OR REPLACE VIEW top AS TABLE limits; ALTER TABLE limits RENAME TO caps");
+    ana.run("FETCH 1 c");
+    keeper.run("ALTER TABLE caps RENAME TO limits; " + replacement);
+    assertFails(ana, "FETCH 1 c", DENIED);
+    ana.run("ROLLBACK");
+    assertThat(count(ana, "t")).isEqualTo(8);
+  }
+
   /** Z5861 and Z5868. */
   @ParameterizedTest
   @ValueSource(strings = {"t", "own"})
@@ -520,6 +544,90 @@ class RowPoliciesTest {
     } finally {
       admin.run("ALTER SYSTEM SET users_may_share = on");
     }
+  }
+
+  /** Z6607 and Z6608. */
+  @Test
+  void whileSharingIsOffNeitherACascadeNorACopyWithinATableShowsHiddenRows() throws Exception {
+    keeper.run(
+        """
+        CREATE TABLE top AS SELECT 100 AS n; GRANT SELECT ON t, top TO ana, heir;
+        CREATE FUNCTION shows(n int) RETURNS boolean RETURN n > 0;
+        CREATE FUNCTION last_body() RETURNS text STABLE RETURN (SELECT max(body) FROM t);
+        CREATE POLICY low ON t AS RESTRICTIVE USING (shows(id) AND id <= (TABLE top) AND spare = 0)""");
+    admin.run("ALTER SYSTEM SET users_may_share = off");
+    try {
+      for (String drop :
+          List.of("DROP FUNCTION shows", "DROP TABLE top", "ALTER TABLE t DROP spare")) {
+        assertFails(keeper, drop + " CASCADE", DENIED).hasMessageContaining("users_may_share");
+      }
+      for (String copy :
+          List.of(
+              "INSERT INTO t TABLE t",
+              "UPDATE t SET body = (SELECT max(body) FROM t)",
+              "UPDATE t SET body = last_body()",
+              "MERGE INTO t USING t s ON s.id = t.id + 2 WHEN MATCHED THEN UPDATE SET body = s.body")) {
+        assertFails(ana, copy, DENIED).hasMessageContaining("users_may_share");
+      }
+      ana.run("UPDATE t SET body = upper(body) WHERE id = 2 RETURNING body");
+      ana.run("DELETE FROM t WHERE id = 4");
+      keeper.run("DROP TABLE t, top CASCADE");
+    } finally {
+      admin.run("ALTER SYSTEM SET users_may_share = on");
+    }
+  }
+
+  /** Z6602. The plans that rewrite the files read the hidden rows too. */
+  @ParameterizedTest
+  @ValueSource(strings = {"UPDATE t SET spare = 1", "DELETE FROM t"})
+  void progressCountsNoHiddenRow(String write) throws Exception {
+    keeper.run(
+        """
+        TRUNCATE t; INSERT INTO t SELECT 0, id, CASE id % 4 WHEN 0 THEN 'eu' ELSE 'us' END, md5(id::text)
+        FROM generate_series(1, 120000) id""");
+    try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+      Future<?> writing =
+          threads.submit(
+              () -> {
+                ana.run(write);
+                return null;
+              });
+      while (!writing.isDone()) {
+        assertThat(
+                count(
+                    admin,
+                    "system.queries WHERE user_name = 'ana' AND state = 'running' AND rows_done > 30000"))
+            .isZero();
+      }
+      writing.get();
+    }
+  }
+
+  /** Z6603. */
+  @Test
+  void underSetRoleTheLoginsLeavingAGroupStopsACursor() throws Exception {
+    admin.run("CREATE ROLE app; GRANT app TO ana; GRANT SELECT ON t TO app");
+    keeper.run("ALTER POLICY by_region ON t USING (pg_has_role(session_user, 'eu', 'member'))");
+    ana.run("SET ROLE app");
+    ana.run("BEGIN; DECLARE c CURSOR FOR TABLE t; FETCH 1 c");
+    admin.run("REVOKE eu FROM ana");
+
+    assertFails(ana, "FETCH 1 c", DENIED);
+  }
+
+  /** Z6604. */
+  @Test
+  void aGroupThatIsJoinedAfterTheSnapshotShowsNoMoreRows() throws Exception {
+    admin.run("REVOKE eu FROM ana");
+    ana.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t");
+    admin.run("GRANT eu TO ana");
+    assertThat(count(ana, "t")).isZero();
+    ana.run("ROLLBACK");
+
+    admin.run("REVOKE eu FROM ana; ALTER POLICY by_region ON t TO eu USING (id < 9)");
+    ana.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE t");
+    admin.run("GRANT eu TO ana");
+    assertFails(ana, "TABLE t", "40001");
   }
 
   @Test

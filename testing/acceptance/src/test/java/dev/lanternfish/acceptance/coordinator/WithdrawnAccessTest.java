@@ -126,6 +126,34 @@ class WithdrawnAccessTest {
     }
   }
 
+  /** Z6606. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          MATERIALIZED VIEW | CREATE OR REPLACE MATERIALIZED VIEW shown AS SELECT 1 AS id, 'masked'::text AS body
+          TABLE             | DELETE FROM shown
+          TABLE             | ALTER TABLE shown DROP body
+          VIEW              | DELETE FROM below
+          """)
+  void aLaterGrantOpensNoRowsThatWereRemovedBeforeIt(String kind, String removal) throws Exception {
+    admin.run(
+        """
+        DROP SCHEMA IF EXISTS later CASCADE; CREATE SCHEMA later; GRANT USAGE ON SCHEMA later TO bo;
+        SET search_path = later; CREATE TABLE below AS SELECT 1 AS id, 'secret'::text AS body;
+        CREATE TABLE unchanged AS SELECT 1 AS id; CREATE TABLE opened (id int); GRANT SELECT ON opened TO bo""");
+    admin.run("CREATE " + kind + " shown AS TABLE below");
+    try (Sql bo = login("bo")) {
+      bo.run("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE later.opened");
+      admin.run(removal);
+      admin.run("GRANT SELECT ON shown, unchanged TO bo");
+
+      assertThat(bo.number("SELECT id FROM later.unchanged")).isEqualTo(1);
+      assertFails(bo, "TABLE later.shown", "40001");
+    }
+  }
+
   @Test
   void aRevokeStopsAJobWhoseViewSeesTheGrantInACatalog() throws Exception {
     admin.run(
