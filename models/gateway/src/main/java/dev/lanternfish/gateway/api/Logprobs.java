@@ -14,38 +14,42 @@ import dev.lanternfish.gateway.provider.Result;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The probabilities of a reply's tokens, in OpenAI's form. An answer's confidence is the product of
  * those that overlap its value. Places are counted in bytes, since a token can end inside a
- * character.
+ * character. Some servers report such a token as empty, and others with U+FFFD.
  */
 final class Logprobs {
   private record Span(int start, int end) {}
 
   private final JsonNode tokens;
   private final int[] ends;
+  private final byte[] spelled;
   private final byte[] content;
 
-  /** Where the content starts among the tokens, which may spell a thought too, or -1. */
-  private final int offset;
+  /** Null if the tokens, which may spell a thought too, do not spell the content. */
+  private final @Nullable IntUnaryOperator placeAmongTokens;
 
   private Logprobs(JsonNode tokens, String answer) {
     this.tokens = tokens;
     ends = new int[tokens.size()];
-    var spelled = new ByteArrayOutputStream();
+    var all = new ByteArrayOutputStream();
     for (int i = 0; i < ends.length; i++) {
       JsonNode token = tokens.get(i);
       if (token.path("bytes").isArray()) {
-        token.get("bytes").forEach(each -> spelled.write(each.asInt()));
+        token.get("bytes").forEach(each -> all.write(each.asInt()));
       } else {
-        spelled.writeBytes(token.path("token").asText("").getBytes(UTF_8));
+        all.writeBytes(token.path("token").asText("").getBytes(UTF_8));
       }
-      ends[i] = spelled.size();
+      ends[i] = all.size();
     }
     content = answer.strip().getBytes(UTF_8);
-    offset = spelled.toString(ISO_8859_1).lastIndexOf(new String(content, ISO_8859_1));
+    spelled = all.toByteArray();
+    placeAmongTokens = Spelling.align(content, spelled);
   }
 
   /** Whether a question of this shape has an answer that a confidence goes with. */
@@ -85,13 +89,22 @@ final class Logprobs {
    * @param path the JSON pointer of the value, or of the object whose field {@code answer} it is
    */
   private byte[] rate(byte[] value, String path) {
-    Span span = offset < 0 ? null : find(path);
-    if (span == null) {
+    if (placeAmongTokens == null || !(find(path) instanceof Span span)) {
       return value;
     }
+    int from = placeAmongTokens.applyAsInt(span.start);
+    int to = placeAmongTokens.applyAsInt(span.end);
     double sum = 0;
-    for (int i = 0; i < ends.length; i++) {
-      if (ends[i] > offset + span.start && (i == 0 ? 0 : ends[i - 1]) < offset + span.end) {
+    boolean overlaps = false;
+    boolean mayFinishACharacter = false;
+    for (int i = ends.length - 1; i >= 0; i--) {
+      int start = i == 0 ? 0 : ends[i - 1];
+      // An empty token is the beginning of a character that a later one is given in full.
+      if (start < ends[i] || !mayFinishACharacter) {
+        overlaps = ends[i] > from && start < to;
+        mayFinishACharacter = IntStream.range(start, ends[i]).anyMatch(at -> spelled[at] < 0);
+      }
+      if (overlaps) {
         JsonNode logprob = tokens.get(i).path("logprob");
         if (!logprob.isNumber()) {
           return value;

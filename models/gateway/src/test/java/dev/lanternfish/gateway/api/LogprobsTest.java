@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.within;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.AnswerShape;
 import dev.lanternfish.core.model.Confidence;
@@ -15,11 +16,14 @@ import dev.lanternfish.gateway.provider.Signature;
 import dev.lanternfish.gateway.provider.TokenUsage;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 class LogprobsTest {
   private static final List<String> LABELS =
-      List.of("late", "answer", "опоздание", "a\\\"b", "true");
+      List.of("late", "answer", "опоздание", "返金", "😀 ok", "a返", "a\\\"b", "true");
   private static final List<String> FORMS =
       List.of(
           "{\"answer\":\"|\"}",
@@ -29,9 +33,17 @@ class LogprobsTest {
           "\"|\"",
           "|");
 
+  /** How a server reports a token that ends inside a character. */
+  enum UnfinishedCharacter {
+    BYTES,
+    EMPTY,
+    REPLACED
+  }
+
   /** The oracle knows where it put the label, and cuts the reply into tokens at random. */
-  @Test
-  void aConfidenceIsTheProductOfTheTokensThatOverlapTheLabel() {
+  @ParameterizedTest
+  @EnumSource
+  void aConfidenceIsTheProductOfTheTokensThatOverlapTheLabel(UnfinishedCharacter unfinished) {
     for (int seed = 0; seed < 2000; seed++) {
       var random = new Random(seed * 1_000_003L);
       String label = LABELS.get(random.nextInt(LABELS.size()));
@@ -44,13 +56,21 @@ class LogprobsTest {
       int end = start + label.getBytes(UTF_8).length;
       ArrayNode tokens = Json.MAPPER.createArrayNode();
       double expected = 1;
-      for (int from = 0, to; from < all.length; from = to) {
+      for (int from = 0, told = 0, to; from < all.length; from = to) {
         to = Math.min(all.length, from + random.nextInt(1, 7));
         double probability = random.nextDouble(0.3, 1);
-        ArrayNode bytes =
-            tokens.addObject().put("logprob", Math.log(probability)).putArray("bytes");
-        for (int i = from; i < to; i++) {
-          bytes.add(Byte.toUnsignedInt(all[i]));
+        ObjectNode token = tokens.addObject().put("logprob", Math.log(probability));
+        switch (unfinished) {
+          case BYTES -> {
+            ArrayNode bytes = token.putArray("bytes");
+            IntStream.range(from, to).forEach(i -> bytes.add(Byte.toUnsignedInt(all[i])));
+          }
+          case REPLACED -> token.put("token", new String(all, from, to - from, UTF_8));
+          case EMPTY -> {
+            int whole = to < all.length && (all[to] & 0xC0) == 0x80 ? told : to;
+            token.put("token", new String(all, told, whole - told, UTF_8));
+            told = whole;
+          }
         }
         expected *= from < end && to > start ? probability : 1;
       }
