@@ -30,7 +30,7 @@ final class QueryParser {
   private int at;
 
   QueryParser(String query, Language language, Words words) {
-    this.query = query;
+    this.query = Visible.formOf(query);
     this.language = language;
     this.words = words;
     stemmer = language.newStemmer();

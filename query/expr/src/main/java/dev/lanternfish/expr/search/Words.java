@@ -8,15 +8,15 @@ import org.apache.lucene.analysis.standard.StandardTokenizer;
 import org.apache.lucene.analysis.tokenattributes.CharTermAttribute;
 
 /**
- * Splits one text after another at Unicode's word boundaries, and folds the words' case. It serves
- * one thread.
+ * Splits one text after another at Unicode's word boundaries, as it is {@link Visible}, and folds
+ * the words' case. It serves one thread.
  */
 public final class Words {
   /**
    * Text indexes record this, and are built again if it differs. Raise it whenever a text's words
    * or stems may change, as with a new release of Lucene or of Unicode.
    */
-  public static final int VERSION = 1;
+  public static final int VERSION = 2;
 
   private static final int WORDS_BETWEEN_CHECKS = 1 << 14;
   private static final char CURLY_APOSTROPHE = '’';
@@ -30,7 +30,7 @@ public final class Words {
     count = 0;
     try {
       tokenizer.close();
-      tokenizer.setReader(new StringReader(text));
+      tokenizer.setReader(new StringReader(Visible.formOf(text)));
       tokenizer.reset();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

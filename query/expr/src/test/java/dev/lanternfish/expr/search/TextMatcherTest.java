@@ -3,6 +3,9 @@ package dev.lanternfish.expr.search;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.text.Normalizer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -79,6 +82,49 @@ class TextMatcherTest {
           .as(text)
           .isEqualTo(words.next());
     }
+  }
+
+  @Test
+  void invisibleMarksAndTheFormOfAccentsChangeNoWordOrQuery() {
+    var random = new Random(2);
+    int[] letters = "  \"-*aeOR1.éÜñйệ한がカ葛ย❤".codePoints().toArray();
+    int[] marks =
+        "\u00ad\u200c\u200d\u200e\u202a\u202c\u2060\u2066\ufeff\ufe0f\u034f\u3164\udb40\udd00"
+            .codePoints()
+            .toArray();
+    for (int i = 0; i < 5000; i++) {
+      int[] drawn = random.ints(10, 0, letters.length).map(nth -> letters[nth]).toArray();
+      String plain = new String(drawn, 0, drawn.length);
+      var marked = new StringBuilder();
+      (random.nextBoolean() ? plain : Normalizer.normalize(plain, Normalizer.Form.NFD))
+          .codePoints()
+          .forEach(
+              letter -> {
+                if (random.nextInt(3) == 0) {
+                  marked.appendCodePoint(marks[random.nextInt(marks.length)]);
+                }
+                marked.appendCodePoint(letter);
+              });
+      assertThat(wordsOf(marked.toString())).as(plain).isEqualTo(wordsOf(plain));
+      assertThat(TextQuery.parse(marked.toString(), "english"))
+          .as(plain)
+          .isEqualTo(TextQuery.parse(plain, "english"));
+    }
+    assertThat(wordsOf("late\u200bfee cafe\u0301")).containsExactly("late", "fee", "café");
+  }
+
+  @Test
+  void aLetterWithMillionsOfMarksIsOneWord() {
+    assertThat(wordsOf("a" + "\u0301\u0316".repeat(2_000_000) + " fee")).hasSize(2).endsWith("fee");
+  }
+
+  private static List<String> wordsOf(String text) {
+    List<String> found = new ArrayList<>();
+    var words = new Words();
+    for (words.start(text); words.next(); ) {
+      found.add(words.word());
+    }
+    return found;
   }
 
   @Test
