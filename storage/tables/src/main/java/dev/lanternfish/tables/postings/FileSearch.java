@@ -1,10 +1,10 @@
 package dev.lanternfish.tables.postings;
 
-import com.google.common.collect.Lists;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.expr.search.Bm25;
 import dev.lanternfish.expr.search.TextCounts;
 import dev.lanternfish.expr.search.TextQuery;
+import dev.lanternfish.store.Requests;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,23 +15,35 @@ import org.roaringbitmap.RoaringBitmapWriter;
 
 /**
  * The questions that one data file's index answers. Rows are positions in that file, and include
- * the deleted ones.
+ * the deleted ones. Each segment is searched in a step of its own, which {@link SearchMemory}
+ * bounds.
  */
 public final class FileSearch {
   private final List<Segment> segments;
+  private final SearchMemory memory;
 
-  FileSearch(List<Segment> segments) {
+  FileSearch(List<Segment> segments, SearchMemory memory) {
     this.segments = segments;
+    this.memory = memory;
   }
 
   /** Whether any row may match, which takes only the dictionary. */
   public boolean mayMatch(TextQuery query) {
     lookUp(query, segments);
-    return segments.stream().anyMatch(segment -> mayMatch(query, segment.postings(query)));
+    return segments.stream()
+        .anyMatch(segment -> memory.run(room -> mayMatch(query, segment.postings(query, room))));
   }
 
-  private static void lookUp(TextQuery query, List<Segment> segments) {
-    Part.prefetch(segments.stream().flatMap(segment -> segment.blocksFor(query)));
+  /** Brings the first blocks into the cache, so that a few words cost one round trip in all. */
+  private void lookUp(TextQuery query, List<Segment> wanted) {
+    memory.accept(
+        room ->
+            Part.keep(
+                wanted.stream()
+                    .flatMap(segment -> segment.blocksFor(query))
+                    .limit(Requests.AT_ONCE)
+                    .filter(block -> !block.isAtHand()),
+                room));
   }
 
   private static boolean mayMatch(TextQuery query, Function<Integer, Postings> postings) {
@@ -51,15 +63,23 @@ public final class FileSearch {
   public RoaringBitmap matches(TextQuery query, int from, int to) {
     RoaringBitmapWriter<RoaringBitmap> found = RoaringBitmapWriter.writer().get();
     for (Segment segment : within(from, to)) {
-      Function<Integer, Postings> postings = segment.postings(query);
-      if (mayMatch(query, postings)) {
-        RowCursor rows =
-            matching(query, segment, postings, Math.min(segment.rows, to - segment.firstRow));
-        int row = rows.advance(Math.max(0, from - segment.firstRow));
-        for (; row != RowCursor.END; row = rows.advance(row + 1)) {
-          found.add(segment.firstRow + row);
-        }
-      }
+      memory.accept(
+          room -> {
+            Function<Integer, Postings> postings = segment.postings(query, room);
+            if (mayMatch(query, postings)) {
+              RowCursor rows =
+                  matching(
+                      query,
+                      segment,
+                      postings,
+                      Math.min(segment.rows, to - segment.firstRow),
+                      room);
+              int row = rows.advance(Math.max(0, from - segment.firstRow));
+              for (; row != RowCursor.END; row = rows.advance(row + 1)) {
+                found.add(segment.firstRow + row);
+              }
+            }
+          });
     }
     return found.get();
   }
@@ -71,8 +91,12 @@ public final class FileSearch {
   }
 
   private static RowCursor matching(
-      TextQuery query, Segment segment, Function<Integer, Postings> postings, int end) {
-    Part.prefetch(
+      TextQuery query,
+      Segment segment,
+      Function<Integer, Postings> postings,
+      int end,
+      SearchMemory.Room room) {
+    Part.keep(
         query.clauses().stream()
             .flatMap(List::stream)
             .flatMap(
@@ -83,7 +107,8 @@ public final class FileSearch {
                             term ->
                                 phrase.terms().size() == 1
                                     ? Stream.of(term.rows())
-                                    : Stream.of(term.rows(), term.positions()))));
+                                    : Stream.of(term.rows(), term.positions()))),
+        room);
     List<RowCursor> clauses = new ArrayList<>();
     for (List<TextQuery.Phrase> clause : query.clauses()) {
       clauses.add(
@@ -92,7 +117,7 @@ public final class FileSearch {
     if (query.clauses().stream()
         .allMatch(clause -> clause.stream().anyMatch(TextQuery.Phrase::excluded))) {
       // A NULL lacks every word, and yet does not match.
-      Lengths lengths = segment.lengths();
+      Lengths lengths = segment.lengths(Stream.of(), room);
       return RowCursor.allOf(clauses, end, row -> lengths.of(row) != Lengths.NULL);
     }
     return RowCursor.allOf(clauses, end, _ -> true);
@@ -125,18 +150,21 @@ public final class FileSearch {
               .map(row -> row - segment.firstRow)
               .toArray();
       counts.addTexts(segment.texts, segment.words);
-      if (gone.length > 0) {
-        Lengths lengths = segment.lengths();
-        for (int row : gone) {
-          if (lengths.of(row) != Lengths.NULL) {
-            counts.addTexts(-1, -lengths.of(row));
-          }
-        }
-      }
-      List<Postings> found = Lists.transform(terms, segment.postings(query)::apply);
-      for (int term = 0; term < terms.size(); term++) {
-        counts.addHaving(term, found.get(term).count() - countAmong(found.get(term), gone));
-      }
+      memory.accept(
+          room -> {
+            List<Postings> found = terms.stream().map(segment.postings(query, room)).toList();
+            if (gone.length > 0) {
+              Lengths lengths = segment.lengths(found.stream().map(Postings::rows), room);
+              for (int row : gone) {
+                if (lengths.of(row) != Lengths.NULL) {
+                  counts.addTexts(-1, -lengths.of(row));
+                }
+              }
+            }
+            for (int term = 0; term < terms.size(); term++) {
+              counts.addHaving(term, found.get(term).count() - countAmong(found.get(term), gone));
+            }
+          });
     }
     return counts;
   }
@@ -160,12 +188,15 @@ public final class FileSearch {
       List<Segment> wanted = within(rows.first(), rows.last() + 1);
       lookUp(query, wanted);
       for (Segment segment : wanted) {
-        List<Postings> terms = query.scoredTerms().stream().map(segment.postings(query)).toList();
-        if (terms.stream().anyMatch(term -> term.count() > 0)) {
-          Part.prefetch(
-              Stream.concat(Stream.of(segment.lengthsPart()), terms.stream().map(Postings::rows)));
-          new MaxScore(segment, terms, formula).offer(rows, ranking);
-        }
+        memory.accept(
+            room -> {
+              List<Postings> terms =
+                  query.scoredTerms().stream().map(segment.postings(query, room)).toList();
+              if (terms.stream().anyMatch(term -> term.count() > 0)) {
+                Lengths lengths = segment.lengths(terms.stream().map(Postings::rows), room);
+                new MaxScore(segment, lengths, terms, formula).offer(rows, ranking);
+              }
+            });
       }
     }
     return ranking;

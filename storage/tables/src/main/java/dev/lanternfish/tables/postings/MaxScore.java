@@ -30,10 +30,10 @@ final class MaxScore {
   /** In the query's order, in which a score is summed. */
   private final double[] parts;
 
-  MaxScore(Segment segment, List<Postings> postings, Bm25 formula) {
+  MaxScore(Segment segment, Lengths lengths, List<Postings> postings, Bm25 formula) {
     this.segment = segment;
     this.formula = formula;
-    lengths = segment.lengths();
+    this.lengths = lengths;
     terms =
         IntStream.range(0, postings.size())
             .filter(term -> postings.get(term).count() > 0)

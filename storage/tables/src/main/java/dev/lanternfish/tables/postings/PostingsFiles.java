@@ -54,6 +54,7 @@ public final class PostingsFiles {
 
   private final ObjectStore store;
   private final long segmentBytes;
+  private final SearchMemory memory;
   private final Flights<Key, Held> flights = new Flights<>();
   private final Cache<Key, Held> cache =
       CountedCaches.named("text_postings")
@@ -63,10 +64,11 @@ public final class PostingsFiles {
           .build();
 
   public PostingsFiles(ObjectStore store) {
-    this(store, SEGMENT_BYTES);
+    this(store, SEGMENT_BYTES, Runtime.getRuntime().maxMemory() / 10);
   }
 
-  PostingsFiles(ObjectStore store, long segmentBytes) {
+  PostingsFiles(ObjectStore store, long segmentBytes, long searchBytes) {
+    memory = new SearchMemory(searchBytes);
     this.store = store;
     this.segmentBytes = segmentBytes;
   }
@@ -142,7 +144,7 @@ public final class PostingsFiles {
       Opened file = cached(new Key(key, ""), Opened.class, () -> open(key), Opened::bytes);
       return file.segments.isEmpty()
           ? Optional.empty()
-          : Optional.of(question.apply(new FileSearch(file.segments)));
+          : Optional.of(question.apply(new FileSearch(file.segments, memory)));
     } catch (Unusable _) {
       return Optional.empty();
     }
@@ -216,6 +218,11 @@ public final class PostingsFiles {
         @Override
         public byte[] get() {
           return bytes.get();
+        }
+
+        @Override
+        public long bytesToFetch() {
+          return (long) extent.length() + extent.rawLength();
         }
 
         @Override

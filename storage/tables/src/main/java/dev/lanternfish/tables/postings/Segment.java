@@ -3,13 +3,20 @@ package dev.lanternfish.tables.postings;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.google.common.base.Suppliers;
+import com.google.common.collect.Iterables;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.Sets;
 import dev.lanternfish.core.CancellationCheck;
 import dev.lanternfish.expr.search.TextQuery;
+import dev.lanternfish.store.Requests;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -27,6 +34,15 @@ final class Segment {
 
   /** The prefixes of one query may list so many bytes of dictionary and postings, or it scans. */
   private static final int PREFIX_BYTES = 2 << 20;
+
+  /** What the objects of a term's postings take. */
+  private static final int ENTRY_BYTES = 200;
+
+  /**
+   * What a merge takes for each byte that it reads. One of postings can be a place of eight bytes,
+   * in a list that grows by half, and a few of the dictionary can be an entry.
+   */
+  private static final int MERGING_BYTES = 24;
 
   /** Its position in the data file. */
   final int firstRow;
@@ -63,12 +79,11 @@ final class Segment {
     }
   }
 
-  Lengths lengths() {
-    return new Lengths(lengthsPart().get(), rows);
-  }
-
-  Part lengthsPart() {
-    return source.part(lengths);
+  /** Fetches them side by side with other parts that a step is about to need. */
+  Lengths lengths(Stream<Part> others, SearchMemory.Room room) {
+    Part part = source.part(lengths);
+    Part.keep(Stream.concat(Stream.of(part), others), room);
+    return new Lengths(part.get(), rows);
   }
 
   /** The blocks of the dictionary in which a query's stems are, if anywhere. */
@@ -80,33 +95,69 @@ final class Segment {
         .map(block -> source.part(blocks.get(block)));
   }
 
-  /** Looks up a query's terms by their index, each at most once. For one thread. */
-  Function<Integer, Postings> postings(TextQuery query) {
+  /**
+   * Looks up a query's terms, which are then found by their index. A prefix is looked up only once
+   * it is needed. For one thread.
+   */
+  Function<Integer, Postings> postings(TextQuery query, SearchMemory.Room room) {
     long prefixes = query.terms().stream().filter(term -> term.prefix() != null).count();
+    Map<String, Postings> byStem =
+        find(
+            query.terms().stream()
+                .filter(term -> term.prefix() == null)
+                .map(TextQuery.Term::stem)
+                .toList(),
+            room);
     List<Supplier<Postings>> found = new ArrayList<>();
     for (TextQuery.Term term : query.terms()) {
       found.add(
           Suppliers.memoize(
-              () ->
-                  term.prefix() instanceof String prefix
-                      ? source.merged(
-                          firstRow, term, () -> merge(term.stem(), prefix, PREFIX_BYTES / prefixes))
-                      : find(term.stem())));
+              () -> {
+                if (!(term.prefix() instanceof String prefix)) {
+                  return byStem.getOrDefault(term.stem(), Postings.NONE);
+                }
+                Postings merged =
+                    source.merged(
+                        firstRow,
+                        term,
+                        () -> merge(term.stem(), prefix, PREFIX_BYTES / prefixes, room));
+                room.keep(merged.bytes());
+                return merged;
+              }));
     }
     return term -> found.get(term).get();
   }
 
-  private Postings find(String stem) {
-    byte[] wanted = stem.getBytes(UTF_8);
-    int block = blockOf(wanted);
-    if (block >= 0) {
-      for (var in = new Decoder(source.part(blocks.get(block)).get());
-          in.hasMore();
-          in.skipBytes()) {
-        int order = Arrays.compareUnsigned(in.bytes(), wanted);
-        if (order >= 0) {
-          return order == 0 ? entry(in) : Postings.NONE;
+  /** Reads a few blocks at a time, and keeps only the entries that it finds. */
+  private Map<String, Postings> find(List<String> stems, SearchMemory.Room room) {
+    Multimap<Integer, String> byBlock =
+        Multimaps.index(stems, stem -> blockOf(stem.getBytes(UTF_8)));
+    Map<String, Postings> found = new HashMap<>();
+    for (List<Integer> some :
+        Iterables.partition(Sets.filter(byBlock.keySet(), block -> block >= 0), Requests.AT_ONCE)) {
+      List<Part> parts = some.stream().map(blocks::get).map(source::part).toList();
+      // The entries are copied out of their blocks.
+      room.use(2 * parts.stream().mapToLong(Part::bytesToFetch).sum());
+      Part.prefetch(parts.stream());
+      long inline = 0;
+      for (int i = 0; i < some.size(); i++) {
+        for (String stem : byBlock.get(some.get(i))) {
+          Postings postings = find(stem, parts.get(i));
+          found.put(stem, postings);
+          inline += ENTRY_BYTES + Math.min(postings.bytes(), 2 * SegmentWriter.INLINE_BYTES);
         }
+      }
+      room.keep(inline);
+    }
+    return found;
+  }
+
+  private Postings find(String stem, Part block) {
+    byte[] wanted = stem.getBytes(UTF_8);
+    for (var in = new Decoder(block.get()); in.hasMore(); in.skipBytes()) {
+      int order = Arrays.compareUnsigned(in.bytes(), wanted);
+      if (order >= 0) {
+        return order == 0 ? entry(in) : Postings.NONE;
       }
     }
     return Postings.NONE;
@@ -132,18 +183,20 @@ final class Segment {
   }
 
   /** Makes the words that a prefix stands for into one term. */
-  private Postings merge(String stem, String prefix, long mostBytes) {
-    List<Postings> all = withPrefix(prefix.getBytes(UTF_8), mostBytes);
-    all.addAll(withPrefix((AS_WRITTEN + prefix).getBytes(UTF_8), mostBytes));
+  private Postings merge(String stem, String prefix, long mostBytes, SearchMemory.Room room) {
+    List<Postings> all = withPrefix(prefix.getBytes(UTF_8), mostBytes, 0, room);
+    all.addAll(withPrefix((AS_WRITTEN + prefix).getBytes(UTF_8), mostBytes, all.size(), room));
     if (!stem.startsWith(prefix)) {
-      all.add(find(stem));
-    }
-    if (all.size() > 1 && all.stream().mapToLong(Postings::bytes).sum() > mostBytes) {
-      throw new Unusable();
+      all.add(find(List.of(stem), room).getOrDefault(stem, Postings.NONE));
     }
     if (all.size() == 1) {
       return all.getFirst();
     }
+    long bytes = all.stream().mapToLong(Postings::bytes).sum();
+    if (bytes > mostBytes) {
+      throw new Unusable();
+    }
+    room.use((long) ENTRY_BYTES * all.size() + MERGING_BYTES * bytes);
     Part.prefetch(all.stream().flatMap(each -> Stream.of(each.rows(), each.positions())));
     var places = new LongArrayList();
     for (Postings each : all) {
@@ -167,7 +220,8 @@ final class Segment {
     return merged.finish();
   }
 
-  private List<Postings> withPrefix(byte[] prefix, long mostBytes) {
+  private List<Postings> withPrefix(
+      byte[] prefix, long mostBytes, int foundEarlier, SearchMemory.Room room) {
     // No UTF-8 has this byte, so every word with the prefix sorts before it.
     byte[] beyond = Arrays.copyOf(prefix, prefix.length + 1);
     beyond[prefix.length] = (byte) 0xFF;
@@ -175,10 +229,14 @@ final class Segment {
     if (listed.stream().skip(2).mapToLong(Extent::rawLength).sum() > mostBytes) {
       throw new Unusable();
     }
-    Part.prefetch(listed.stream().map(source::part));
+    room.use(
+        (long) ENTRY_BYTES * foundEarlier
+            + MERGING_BYTES * listed.stream().mapToLong(Extent::rawLength).sum());
+    List<Part> parts = listed.stream().map(source::part).toList();
+    Part.prefetch(parts.stream());
     List<Postings> found = new ArrayList<>();
-    for (Extent block : listed) {
-      for (var in = new Decoder(source.part(block).get()); in.hasMore(); ) {
+    for (Part block : parts) {
+      for (var in = new Decoder(block.get()); in.hasMore(); ) {
         byte[] term = in.bytes();
         if (Arrays.compareUnsigned(term, prefix) >= 0 && Arrays.compareUnsigned(term, beyond) < 0) {
           found.add(entry(in));

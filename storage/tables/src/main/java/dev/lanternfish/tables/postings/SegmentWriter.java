@@ -25,7 +25,7 @@ final class SegmentWriter {
   private static final int BLOCK_BYTES = 32 << 10;
 
   /** Shorter postings lie in the dictionary, so that a rare word costs one request. */
-  private static final int INLINE_BYTES = 8 << 10;
+  static final int INLINE_BYTES = 8 << 10;
 
   /** The postings that a word adds to. */
   private record Form(PostingsWriter ofStem, @Nullable PostingsWriter asWritten) {}

@@ -3,6 +3,8 @@ package dev.lanternfish.tables.postings;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.primitives.Ints;
+import com.google.common.reflect.Reflection;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.core.type.Values;
 import dev.lanternfish.expr.search.Bm25;
@@ -12,6 +14,7 @@ import dev.lanternfish.expr.search.TextMatcher;
 import dev.lanternfish.expr.search.TextQuery;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
+import dev.lanternfish.store.Requests;
 import dev.lanternfish.tables.derived.DerivedFiles;
 import dev.lanternfish.tables.spi.PageSource;
 import io.trino.spi.Page;
@@ -24,7 +27,9 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -85,11 +90,16 @@ class PostingsFilesTest {
   }
 
   private void write(List<@Nullable String> texts, Language language, long segmentBytes) {
+    write("data", texts, language, segmentBytes);
+  }
+
+  private void write(
+      String dataFile, List<@Nullable String> texts, Language language, long segmentBytes) {
     var pages = List.of(SourcePage.create(new Page(Values.block(SqlType.TEXT, texts)))).iterator();
-    new PostingsFiles(store, segmentBytes)
+    new PostingsFiles(store, segmentBytes, Long.MAX_VALUE / 2)
         .write(
             ROOT,
-            "data",
+            dataFile,
             language,
             new PageSource() {
               @Override
@@ -218,5 +228,76 @@ class PostingsFilesTest {
         Long.MAX_VALUE);
     assertThat(find("order*")).isEmpty();
     assertThat(find("order19999*").orElseThrow().getCardinality()).isEqualTo(11);
+  }
+
+  /** Each search has a file of its own, so that none is spared a read by another's. */
+  @Test
+  void searchesForManyWordsTakeTurnsWithTheirMemory() {
+    int rows = 40_000;
+    IntFunction<String> code = row -> "w" + UUID.nameUUIDFromBytes(Ints.toByteArray(row));
+    List<@Nullable String> texts =
+        IntStream.range(0, rows)
+            .<@Nullable String>mapToObj(row -> code.apply(row).replace("-", ""))
+            .toList();
+    List<String> names = IntStream.range(0, 8).mapToObj(file -> "data" + file).toList();
+    names.forEach(name -> write(name, texts, Language.SIMPLE, 12 << 20));
+    var reading = new AtomicInteger();
+    var mostReading = new AtomicInteger();
+    ObjectStore distant =
+        Reflection.newProxy(
+            ObjectStore.class,
+            (_, method, arguments) -> {
+              if (method.getName().equals("open")) {
+                mostReading.accumulateAndGet(reading.incrementAndGet(), Math::max);
+                Thread.sleep(20);
+                reading.decrementAndGet();
+              }
+              return method.invoke(store, arguments);
+            });
+    var files = new PostingsFiles(distant, 0, 3 << 20);
+
+    Requests.forEach(
+        names,
+        name -> {
+          int[] wanted = new Random(name.hashCode()).ints(900, 0, rows).toArray();
+          TextQuery query =
+              TextQuery.parse(
+                  Arrays.stream(wanted).mapToObj(texts::get).collect(joining(" OR ")), "simple");
+          var expected = RoaringBitmap.bitmapOfUnordered(wanted);
+          assertThat(files.ask(ROOT, name, search -> search.matches(query, 0, rows)))
+              .contains(expected);
+          assertThat(files.ask(ROOT, name, search -> search.count(query, expected).leastScored()))
+              .contains(0L);
+        });
+
+    assertThat(mostReading.get())
+        .as("blocks of 32 kB that are read at once")
+        .isLessThanOrEqualTo(2 * Requests.AT_ONCE + names.size());
+  }
+
+  @Test
+  void aSearchThatMustStartAgainForMemoryGivesTheSameResults() {
+    int rows = 8000;
+    write(texts(rows), Language.ENGLISH, 700_000);
+    var roomy = new PostingsFiles(store);
+    var crowded = new PostingsFiles(store, 0, 100_000);
+    RoaringBitmap deleted = RoaringBitmap.bitmapOfUnordered(random.ints(50, 0, rows).toArray());
+    var live = RoaringBitmap.andNot(RoaringBitmap.bitmapOfRange(0, rows), deleted);
+    Requests.forEach(
+        Stream.generate(this::query).limit(200).toList(),
+        written -> {
+          TextQuery query = TextQuery.parse(written, "english");
+          Function<FileSearch, List<?>> all =
+              search -> {
+                TextCounts counts = search.count(query, deleted);
+                return List.of(
+                    search.matches(query, 0, rows),
+                    counts.toList(),
+                    search.rank(query, counts.formula(), live, new Ranking(10, 0)).bestFirst());
+              };
+          assertThat(crowded.ask(ROOT, "data", all))
+              .as(written)
+              .isEqualTo(roomy.ask(ROOT, "data", all));
+        });
   }
 }
