@@ -2,7 +2,7 @@
 
 The last change of behaviour was before 13d38868, and d7de4edc only renames classes. The promise check, the finders' scripts and the upgrades shared 32 cores, at a load average of 150 to 190.
 [The promise check](promise-check-on-0.6.0.md) and [the scripts](bug-scripts-on-0.6.0.md) have their own pages, as do [the runs on 108 machines](where-the-time-goes.md#the-third-night-at-the-targets-size-at-d7de4edc).
-The scripts found one bug that loses data, [Z5920](bugs/fixed/Z5920-upgrade-replaces-a-stacked-views-answers.md), and one that leaves paid answers unstored, [Z5921](bugs/Z5921-answers-round-a-late-worker-are-not-stored.md). Both are open.
+The scripts found one bug that loses data, [Z5920](bugs/fixed/Z5920-upgrade-replaces-a-stacked-views-answers.md), and one that leaves paid answers unstored, [Z5921](bugs/fixed/Z5921-answers-round-a-late-worker-are-not-stored.md). Both are open.
 
 ## Upgrades
 

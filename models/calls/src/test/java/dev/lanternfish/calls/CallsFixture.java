@@ -100,7 +100,7 @@ abstract class CallsFixture {
     return new ModelSettings(
         ModelSettings.ErrorPolicy.ERROR,
         cache ? ModelSettings.Cache.ON : ModelSettings.Cache.OFF,
-        hedging,
+        hedging ? ModelSettings.Hedging.ON : ModelSettings.Hedging.OFF,
         16,
         budget);
   }

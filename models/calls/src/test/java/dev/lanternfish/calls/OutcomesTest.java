@@ -38,7 +38,11 @@ class OutcomesTest extends CallsFixture {
   private Statement statement(Cache cache) {
     return statement(
         new ModelSettings(
-            ModelSettings.ErrorPolicy.ERROR, cache, false, 16, ModelSettings.Budget.UNLIMITED));
+            ModelSettings.ErrorPolicy.ERROR,
+            cache,
+            ModelSettings.Hedging.OFF,
+            16,
+            ModelSettings.Budget.UNLIMITED));
   }
 
   private List<CompletableFuture<Answer>> send(Statement statement) {

@@ -251,7 +251,7 @@ final class StreamingStatement implements Execution {
       if (reserve == Reserve.NONE && statement.isLargeScan()) {
         statement.scanWidth = statement.scheduler.bursts.begin(statement.context.user(), cancelled);
       }
-      if (isSmall() && statement.context.models().hedging()) {
+      if (isSmall() && statement.context.models().hedges()) {
         statement.workers.keepOff(statement.node.calls()::isLate);
       }
     }

@@ -212,7 +212,7 @@ class CopiedCallsTest {
         new ModelSettings(
             ModelSettings.ErrorPolicy.ERROR,
             ModelSettings.Cache.ON,
-            false,
+            ModelSettings.Hedging.OFF,
             16,
             ModelSettings.Budget.UNLIMITED);
     Execution execution =

@@ -180,7 +180,7 @@ class LastReportsTest {
         new ModelSettings(
             ModelSettings.ErrorPolicy.NULL,
             ModelSettings.Cache.ON,
-            false,
+            ModelSettings.Hedging.OFF,
             16,
             ModelSettings.Budget.UNLIMITED);
     return new Scheduler(coordinator.host)

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 public record ModelSettings(
     ErrorPolicy errorPolicy,
     Cache cache,
-    boolean hedging,
+    Hedging hedging,
     int subBatch,
     Budget budget,
     int run,
@@ -29,17 +29,17 @@ public record ModelSettings(
     @JsonSetter(nulls = Nulls.AS_EMPTY) Set<Model.Sharing> roles,
     Deferral deferral) {
   public static final ModelSettings DEFAULT =
-      new ModelSettings(ErrorPolicy.ERROR, Cache.ON, true, 16, Budget.UNLIMITED);
+      new ModelSettings(ErrorPolicy.ERROR, Cache.ON, Hedging.ON, 16, Budget.UNLIMITED);
 
   public ModelSettings(
-      ErrorPolicy errorPolicy, Cache cache, boolean hedging, int subBatch, Budget budget) {
+      ErrorPolicy errorPolicy, Cache cache, Hedging hedging, int subBatch, Budget budget) {
     this(errorPolicy, cache, hedging, subBatch, budget, 0, false, 0, null);
   }
 
   public ModelSettings(
       ErrorPolicy errorPolicy,
       Cache cache,
-      boolean hedging,
+      Hedging hedging,
       int subBatch,
       Budget budget,
       int run,
@@ -65,12 +65,29 @@ public record ModelSettings(
     return errorPolicy == ErrorPolicy.NULL || cache == Cache.ONLY;
   }
 
+  public boolean hedges() {
+    return hedging != Hedging.OFF;
+  }
+
   /** The use of the answers that earlier statements stored. */
   public enum Cache {
     ON,
     OFF,
     /** No call is made, and a row without a stored answer gets NULL. */
     ONLY
+  }
+
+  /** What a statement may pay twice for in order to end sooner. */
+  public enum Hedging {
+    OFF,
+    /** A slow request is sent again by its owner, which stores the answer that rows get. */
+    ON,
+    /**
+     * A small query also goes round a worker that is late or slow, which spares it that worker's
+     * delay. It is not the default, since the query may then get other answers than the stored
+     * ones. It suits users who value their wait more. See journal/answers-from-their-owner.md.
+     */
+    EAGER
   }
 
   public enum ErrorPolicy {

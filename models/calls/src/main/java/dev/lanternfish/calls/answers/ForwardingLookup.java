@@ -22,6 +22,11 @@ abstract class ForwardingLookup implements Lookup {
   }
 
   @Override
+  public boolean isImpatient() {
+    return lookup.isImpatient();
+  }
+
+  @Override
   public boolean isWanted() {
     return lookup.isWanted();
   }

@@ -12,9 +12,9 @@ import org.jspecify.annotations.Nullable;
 final class Inquiry {
   private static final long ASK_AGAIN_NANOS = MILLISECONDS.toNanos(100);
   private static final long LONGEST_WAIT_NANOS = SECONDS.toNanos(120);
-  private static final long LONGEST_WAIT_IF_SMALL_NANOS = SECONDS.toNanos(20);
+  private static final long LONGEST_WAIT_IF_IMPATIENT_NANOS = SECONDS.toNanos(20);
 
-  /** A small statement would rather pay again than wait longer for a slow peer. */
+  /** An impatient look-up would rather pay again than wait longer for a slow peer. */
   private static final long WAIT_FOR_SLOW_NANOS = MILLISECONDS.toNanos(750);
 
   /** How an inquiry treats the slow peers that claim its shard. */
@@ -94,7 +94,7 @@ final class Inquiry {
 
   /** An answer that was found may have been replaced, so every peer must be heard then. */
   private boolean mayPayAgain() {
-    return newest == null && !lookup.isOneOfMany() && !lookup.needsCertainty();
+    return newest == null && lookup.isImpatient() && !lookup.needsCertainty();
   }
 
   private void limitWaitForSlowPeers() {
@@ -174,7 +174,7 @@ final class Inquiry {
     waited = true;
     return !lookup.needsCertainty()
         && now - firstWaitNanos
-            < (lookup.isOneOfMany() ? LONGEST_WAIT_NANOS : LONGEST_WAIT_IF_SMALL_NANOS);
+            < (lookup.isImpatient() ? LONGEST_WAIT_IF_IMPATIENT_NANOS : LONGEST_WAIT_NANOS);
   }
 
   void startOver() {

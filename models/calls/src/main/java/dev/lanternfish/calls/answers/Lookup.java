@@ -29,6 +29,11 @@ public interface Lookup {
     return false;
   }
 
+  /** Whether its statement would rather pay again than wait for a slow peer's answer. */
+  default boolean isImpatient() {
+    return false;
+  }
+
   /** Whether this answer would spare it a call. */
   default boolean accepts(Stored stored) {
     return true;

@@ -73,6 +73,12 @@ final class NamespaceAccess implements PackVerdicts.Place {
     return statement.workload().job() || share.isLarge();
   }
 
+  boolean isImpatient() {
+    return statement.models().hedging() == ModelSettings.Hedging.EAGER
+        && model.common() == null
+        && !isLarge();
+  }
+
   /** How the statement may use a stored answer, or null if it may not. */
   Frame.@Nullable Source sourceOf(Stored stored) {
     if (packVerdicts.takesBack(stored)) {
@@ -152,6 +158,11 @@ final class NamespaceAccess implements PackVerdicts.Place {
           @Override
           public boolean isOneOfMany() {
             return isLarge();
+          }
+
+          @Override
+          public boolean isImpatient() {
+            return NamespaceAccess.this.isImpatient();
           }
 
           @Override

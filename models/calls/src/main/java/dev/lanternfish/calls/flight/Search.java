@@ -121,6 +121,11 @@ final class Search implements Lookup {
   }
 
   @Override
+  public boolean isImpatient() {
+    return place.isImpatient();
+  }
+
+  @Override
   public boolean isWanted() {
     return reader.isWaiting();
   }

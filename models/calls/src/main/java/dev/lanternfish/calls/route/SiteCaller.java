@@ -289,8 +289,8 @@ final class SiteCaller implements CallStream.Client {
 
   private CallStream openLane(OwnerLink owner) {
     services.accounts().asks(statement, owner.link.peer());
-    if (substitutes != null && lanes.isEmpty()) {
-      // A late owner shows only beside others.
+    if (table != null && statement.models().hedges() && lanes.isEmpty()) {
+      // Small scans keep off a late owner too, and it shows only beside others.
       services.owners().ownersOf(site.model().pool()).forEach(services.owners()::watch);
     }
     Advance advance = table == null ? null : services.accounts().advanceFor(statement, site);

@@ -74,13 +74,14 @@ final class Substitutes {
   }
 
   /**
-   * Whether a call may be bought though its answer may be stored, and leave none behind. That is
-   * not so for a view, which keeps its answers, nor under a budget, which it might break.
+   * Whether a call may be bought though its answer may be stored, and leave none behind. The user
+   * must have chosen that. It is never so for a view, which keeps its answers, nor under a budget,
+   * which it might break.
    */
   static boolean areAllowed(StatementContext statement, CallSite site, long epoch) {
     ModelSettings settings = statement.models();
     return Epoch.isCentral(epoch)
-        && settings.hedging()
+        && settings.hedging() == ModelSettings.Hedging.EAGER
         && settings.cache() == ModelSettings.Cache.ON
         && settings.budget().equals(ModelSettings.Budget.UNLIMITED)
         && site.model().common() == null;

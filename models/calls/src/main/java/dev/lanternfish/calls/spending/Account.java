@@ -273,7 +273,7 @@ public final class Account {
         && rounds - reportedInRound < ROUNDS_PER_SLOW_REPORT
         && ceiling == null
         && !ended
-        && (!statement.models().hedging()
+        && (!statement.models().hedges()
             || tallies.values().stream().allMatch(tally -> tally.hedgeAfterNanos() > 0));
   }
 

@@ -108,7 +108,7 @@ final class StatementLedger {
       SiteBook book = book(site);
       judge(book, worker, site, workers, now);
       Reports.Hedges hedges =
-          statement.models().hedging()
+          statement.models().hedges()
               ? book.hedges.grant(
                   new Holder(report.account(), granted.size()),
                   site.races().wanted(),
@@ -139,7 +139,7 @@ final class StatementLedger {
         sites.get(site.id()) instanceof SiteBook book ? book.totals : new SiteTotals();
     String kind = Reports.Site.kind(site.model().name(), site.function().sqlName());
     long hedgeAfter =
-        statement.models().hedging() ? HedgeBook.firstAfterMillis(totals, remembered(kind)) : 0;
+        statement.models().hedges() ? HedgeBook.firstAfterMillis(totals, remembered(kind)) : 0;
     return new Advance(voucher, maxHedgesPerSite < Long.MAX_VALUE, hedgeAfter);
   }
 

@@ -23,7 +23,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
- * Small queries go round an owner that is late, before the leader has found it slow. {@code
+ * Small eager queries go round an owner that is late, before the leader has found it slow. {@code
  * -Dseeds=1000} searches further.
  */
 class LateOwnerTest extends Simulated {
@@ -36,7 +36,7 @@ class LateOwnerTest extends Simulated {
   }
 
   private Run query(List<String> texts) {
-    return world.query(texts).with(run -> run.hedging = true);
+    return world.query(texts).with(run -> run.eager = true);
   }
 
   /** The owner then runs for a tenth of each period. */
@@ -113,7 +113,12 @@ class LateOwnerTest extends Simulated {
     World.Node victim = starve(0.5);
     Map<String, Consumer<Run>> kinds =
         Map.of(
-            "unhedged", run -> run.hedging = false,
+            "unhedged", run -> run.eager = false,
+            "by default",
+                run -> {
+                  run.eager = false;
+                  run.hedging = true;
+                },
             "stored answers only", run -> run.cache = Cache.ONLY,
             "with a budget", run -> run.budget = new ModelSettings.Budget(0, Long.MAX_VALUE, 1e9),
             "of a view", run -> run.view = view,

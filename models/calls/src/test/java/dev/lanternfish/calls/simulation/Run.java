@@ -79,6 +79,7 @@ final class Run {
   double price = 1;
   boolean cachePrice;
   boolean hedging;
+  boolean eager;
   boolean fallback;
   List<String> gateways = List.of("main");
   double sparePrice = 1;
@@ -165,7 +166,9 @@ final class Run {
         new ModelSettings(
             ModelSettings.ErrorPolicy.NULL,
             cache,
-            hedging,
+            eager
+                ? ModelSettings.Hedging.EAGER
+                : hedging ? ModelSettings.Hedging.ON : ModelSettings.Hedging.OFF,
             16,
             budget,
             resumes,

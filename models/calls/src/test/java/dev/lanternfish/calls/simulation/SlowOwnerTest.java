@@ -13,7 +13,6 @@ import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.statement.Workload;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.lang.management.ManagementFactory;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -129,18 +128,18 @@ class SlowOwnerTest extends Simulated {
   }
 
   @Test
-  void aNewQueryDoesNotWaitForASlowWorkerThatIsSecondsBehind() {
+  void aNewEagerQueryDoesNotWaitForASlowWorkerThatIsSecondsBehind() {
     world.job(rows("row", 25_000)).start();
     world.time.run(2);
     world.network.starvedPeriod = Timeline.nanos(8);
     world.control.setSlowedBy(starve().member, Resource.PROCESSOR);
 
-    Run query = world.query(rows("asked", 100)).start();
+    Run query = world.query(rows("asked", 100)).with(run -> run.eager = true).start();
     assertThat(query.finish().assertRight().seconds).isLessThan(2.5);
   }
 
   @Test
-  void aCallWaitsOnlyOnceForASlowWorker() {
+  void anEagerCallWaitsOnlyOnceForASlowWorker() {
     world.query(rows("earlier", 100)).finish();
     world.network.starvedPeriod = Timeline.nanos(8);
     world.control.setSlowedBy(starve().member, Resource.PROCESSOR);
@@ -148,7 +147,7 @@ class SlowOwnerTest extends Simulated {
 
     int before = gateway.arrivals.size();
     long asked = world.time.now();
-    world.query(rows("asked", 100)).finish().assertRight();
+    world.query(rows("asked", 100)).with(run -> run.eager = true).finish().assertRight();
 
     assertThat(gateway.arrivals.get(before + 99).at - asked)
         .isBetween(Timeline.nanos(0.75), Timeline.nanos(1.1));
@@ -169,7 +168,6 @@ class SlowOwnerTest extends Simulated {
   }
 
   @Test
-  @KnownBug(value = "Z3920", failure = "expected: 100 but was")
   void aSmallQueryDoesNotBuyWhatASlowWorkerHasJustBought() {
     world.store.refusesUploads = true;
     world.query(rows("row", 100)).finish();

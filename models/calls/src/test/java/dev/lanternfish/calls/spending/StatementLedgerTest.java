@@ -169,7 +169,7 @@ class StatementLedgerTest {
           new ModelSettings(
               usual.errorPolicy(),
               usual.cache(),
-              false,
+              ModelSettings.Hedging.OFF,
               usual.subBatch(),
               new ModelSettings.Budget(9, 9, limit));
       var book =

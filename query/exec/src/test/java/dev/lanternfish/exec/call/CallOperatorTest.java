@@ -345,7 +345,7 @@ class CallOperatorTest {
         new ModelSettings(
             ModelSettings.ErrorPolicy.NULL,
             ModelSettings.Cache.ON,
-            true,
+            ModelSettings.Hedging.ON,
             16,
             ModelSettings.Budget.UNLIMITED);
     body = id -> id == 4 ? "bad" : Long.toString(id);
@@ -378,7 +378,7 @@ class CallOperatorTest {
         new ModelSettings(
             ModelSettings.ErrorPolicy.NULL,
             ModelSettings.Cache.ON,
-            true,
+            ModelSettings.Hedging.ON,
             16,
             ModelSettings.Budget.UNLIMITED);
     body = id -> id == 4 ? "fatal" : Long.toString(id);

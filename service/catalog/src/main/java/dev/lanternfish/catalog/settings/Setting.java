@@ -26,8 +26,8 @@ public enum Setting {
    * to look at answers at no cost. Its gain was not measured; see
    * journal/explain-stored-answers.md.
    */
-  MODEL_CACHE("model_cache", "on", SettingValues::onOffOrOnly),
-  MODEL_HEDGING("model_hedging", "on", SettingValues::onOff),
+  MODEL_CACHE("model_cache", "on", SettingValues.onOffOr("only")),
+  MODEL_HEDGING("model_hedging", "on", SettingValues.onOffOr("eager")),
   MODEL_SEARCH_ORDER("model_search_order", "learned", SettingValues.oneOf("learned", "plain")),
   MODEL_SUB_BATCH("model_sub_batch", "16", SettingValues.integer(1, 65_536)),
 

@@ -70,8 +70,8 @@ final class SettingValues {
     };
   }
 
-  static String onOffOrOnly(String value) {
-    return value.equalsIgnoreCase("only") ? "only" : onOff(value);
+  static UnaryOperator<String> onOffOr(String third) {
+    return value -> value.equalsIgnoreCase(third) ? third : onOff(value);
   }
 
   static String duration(String value) {

@@ -82,7 +82,7 @@ public record Settings(Map<Setting, String> values) {
     return new ModelSettings(
         ModelSettings.ErrorPolicy.valueOf(get(Setting.MODEL_ERROR_POLICY).toUpperCase(Locale.ROOT)),
         ModelSettings.Cache.valueOf(get(Setting.MODEL_CACHE).toUpperCase(Locale.ROOT)),
-        isOn(Setting.MODEL_HEDGING),
+        ModelSettings.Hedging.valueOf(get(Setting.MODEL_HEDGING).toUpperCase(Locale.ROOT)),
         Integer.parseInt(get(Setting.MODEL_SUB_BATCH)),
         new ModelSettings.Budget(
             limit(Setting.MAX_MODEL_CALLS).map(Long::valueOf).orElse(unlimited.calls()),

@@ -62,7 +62,7 @@ class SettingsTest {
             new ModelSettings(
                 ModelSettings.ErrorPolicy.NULL,
                 ModelSettings.Cache.OFF,
-                true,
+                ModelSettings.Hedging.ON,
                 16,
                 ModelSettings.Budget.UNLIMITED));
   }

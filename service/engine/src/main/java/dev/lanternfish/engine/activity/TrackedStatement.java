@@ -100,6 +100,7 @@ public final class TrackedStatement {
   private volatile Function<CallSite, CallStats> batchedAt = _ -> CallStats.ZERO;
   private volatile long rows;
   private volatile boolean acted;
+  private volatile boolean writes;
   private volatile boolean hidesRows;
   private volatile boolean readsHidingView;
   private volatile boolean cached;
@@ -230,6 +231,15 @@ public final class TrackedStatement {
   /** Notes that it does something which needs no commit, such as writing a file. */
   public void noteAction() {
     acted = true;
+  }
+
+  /** Notes that it is a statement which a read-only transaction would refuse. */
+  public void noteWrite() {
+    writes = true;
+  }
+
+  public boolean writes() {
+    return writes;
   }
 
   /** Notes that it reads through a policy, or a view whose tables its user may not read. */

@@ -266,7 +266,10 @@ public record StatementScope(
         new ModelSettings(
             models.errorPolicy(),
             cache,
-            models.hedging(),
+            // What a write commits must be what later statements get.
+            models.hedging() == ModelSettings.Hedging.EAGER && tracked.writes()
+                ? ModelSettings.Hedging.ON
+                : models.hedging(),
             models.subBatch(),
             remaining(models.budget()),
             caller.pieces().map(PieceLog::resumes).orElse(0),

@@ -126,9 +126,13 @@ final class Dispatcher {
   }
 
   private Result dispatch(StatementScope scope, Statement statement, long maxRows) {
-    if (scope.caller().settings().isOn(Setting.TRANSACTION_READ_ONLY) && writes(statement)) {
-      throw new SqlException(
-          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot change anything in a read-only transaction");
+    if (writes(statement)) {
+      if (scope.caller().settings().isOn(Setting.TRANSACTION_READ_ONLY)) {
+        throw new SqlException(
+            SqlState.READ_ONLY_SQL_TRANSACTION,
+            "cannot change anything in a read-only transaction");
+      }
+      scope.tracked().noteWrite();
     }
     Authorizer.authorize(scope, statement);
     return switch (statement) {
