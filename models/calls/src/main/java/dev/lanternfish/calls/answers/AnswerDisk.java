@@ -77,6 +77,12 @@ public interface AnswerDisk extends AutoCloseable {
    */
   void onIndexReplaced(IntConsumer listener);
 
+  /**
+   * Forgets what it has loaded of a namespace, all of whose answers are in the store. Its readers
+   * must not be used again. It does nothing while one of them is at work.
+   */
+  boolean tryClose(long namespace);
+
   /** Completes once the namespace is off the disk, and no more of it can reach the store. */
   CompletableFuture<Void> erase(long namespace);
 

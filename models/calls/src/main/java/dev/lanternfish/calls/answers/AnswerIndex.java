@@ -159,6 +159,12 @@ final class AnswerIndex implements AutoCloseable {
     return List.copyOf(Maps.filterValues(tables, table -> !table.isEmpty()).keySet());
   }
 
+  synchronized void forEachFingerprint(long namespace, LongConsumer action) {
+    if (tables.get(namespace) instanceof PlaceTable table) {
+      table.fingerprints().forEach(action);
+    }
+  }
+
   synchronized void erase(long namespace) {
     try (PlaceTable _ = tables.remove(namespace)) {
       taken.row(namespace).clear();

@@ -2,6 +2,8 @@ package dev.lanternfish.calls.answers;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.calls.wire.Detours;
 import dev.lanternfish.calls.wire.Flusher;
@@ -16,6 +18,7 @@ import dev.lanternfish.store.ObjectStore;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,7 +39,15 @@ public final class AnswerStore implements AutoCloseable {
    * @param heapBytes for answers that are not on the disk yet
    * @param diskBytes for the index and the answers; half of it may wait for the store
    */
-  public record Limits(long nativeBytes, long heapBytes, long diskBytes) {}
+  public record Limits(long nativeBytes, long heapBytes, long diskBytes) {
+    /** About the most heap that a small namespace takes, with its manifest. */
+    private static final int NAMESPACE_BYTES = 128 << 10;
+
+    /** How many stay open while nothing uses them. */
+    int namespaces() {
+      return (int) Math.max(4, heapBytes / 2 / NAMESPACE_BYTES);
+    }
+  }
 
   /** The worker's loop, and its ways to the others. */
   public record Node(Loop loop, Flusher flusher, Rpc rpc, Detours detours, Membership membership) {}
@@ -46,6 +57,7 @@ public final class AnswerStore implements AutoCloseable {
       new Method<>("answers.upload", Boolean.class, Void.class, Duration.ofMinutes(5));
 
   private static final long UPLOAD_POLL_NANOS = 50_000_000;
+  private static final long REVIEW_NANOS = 1_000_000_000;
 
   final Node node;
   final AnswerDisk disk;
@@ -53,7 +65,12 @@ public final class AnswerStore implements AutoCloseable {
   private final Forwarder forwarder;
   private final Replicator replicator;
   private final Map<CacheNamespace, OpenNamespace> namespaces = new HashMap<>();
-  private final Map<Long, SharedNamespace> shared = new HashMap<>();
+
+  /** From the least recently used on. */
+  private final Map<Long, SharedNamespace> shared = new LinkedHashMap<>(16, 0.75f, true);
+
+  private final Multiset<Long> held = HashMultiset.create();
+  private final int mostNamespaces;
   private final Set<CacheNamespace> withUnflushedOverrides = new HashSet<>();
   private Map<CallKey, ? extends Pursuit> pursued = Map.of();
 
@@ -66,6 +83,8 @@ public final class AnswerStore implements AutoCloseable {
   private CompletableFuture<Void> irreplaceableUploaded = completedFuture(null);
   private int unflushedPuts;
   private int indexGeneration;
+  private long lives;
+  private boolean reviewDue;
 
   /**
    * Registers its handlers.
@@ -75,6 +94,7 @@ public final class AnswerStore implements AutoCloseable {
   public AnswerStore(Node node, AnswerDisk disk, Limits limits, Spool scratch) {
     this.node = node;
     this.disk = disk;
+    mostNamespaces = limits.namespaces();
     disk.onIndexReplaced(this::indexReplaced);
     forwarder = new Forwarder(node.rpc(), node.membership(), disk::copy);
     replicator = new Replicator(node.rpc(), node.membership(), node.loop());
@@ -126,7 +146,7 @@ public final class AnswerStore implements AutoCloseable {
         Loans.BORROW,
         (_, wanted) ->
             completedFuture(wanted.namespace())
-                .thenComposeAsync(namespace -> Loans.lend(wanted, open(namespace)::enqueue), loop));
+                .thenComposeAsync(namespace -> open(namespace).lend(wanted), loop));
     rpc.handle(
         RelayedReads.READ,
         (_, wanted) ->
@@ -141,6 +161,18 @@ public final class AnswerStore implements AutoCloseable {
 
   public Map<CallKey, ? extends Pursuit> pursued() {
     return pursued;
+  }
+
+  /** Keeps a namespace open, and its claim standing, for a statement that may ask or buy there. */
+  public void hold(CacheNamespace namespace) {
+    held.add(namespace.id());
+  }
+
+  public void release(CacheNamespace namespace) {
+    held.remove(namespace.id());
+    if (shared.get(namespace.id()) instanceof SharedNamespace used) {
+      used.noteUse();
+    }
   }
 
   public void lookUp(CacheNamespace namespace, Lookup lookup) {
@@ -287,7 +319,7 @@ public final class AnswerStore implements AutoCloseable {
 
   public void assignmentsChanged() {
     namespaces.values().forEach(namespace -> namespace.gate.assignmentChanged());
-    shared.values().forEach(namespace -> namespace.peerWriters.membersChanged());
+    List.copyOf(shared.values()).forEach(namespace -> namespace.peerWriters.membersChanged());
     disk.checkForErasures();
   }
 
@@ -334,12 +366,48 @@ public final class AnswerStore implements AutoCloseable {
   }
 
   private OpenNamespace open(CacheNamespace namespace) {
-    return namespaces.computeIfAbsent(
-        namespace, _ -> new OpenNamespace(this, share(namespace.id()), namespace));
+    SharedNamespace whole = share(namespace.id());
+    return namespaces.computeIfAbsent(namespace, _ -> new OpenNamespace(this, whole, namespace));
   }
 
   private SharedNamespace share(long id) {
-    return shared.computeIfAbsent(id, _ -> new SharedNamespace(this, id));
+    SharedNamespace whole = shared.get(id);
+    if (whole == null) {
+      whole = new SharedNamespace(this, id, ++lives);
+      shared.put(id, whole);
+      reviewIfTooMany();
+    }
+    whole.noteUse();
+    return whole;
+  }
+
+  private void reviewIfTooMany() {
+    if (!reviewDue && shared.size() > mostNamespaces) {
+      reviewDue = true;
+      node.loop().schedule(this::closeIdle, REVIEW_NANOS);
+    }
+  }
+
+  /** A namespace that is used again is then loaded from the store, as after a restart. */
+  private void closeIdle() {
+    reviewDue = false;
+    for (SharedNamespace whole : List.copyOf(shared.values())) {
+      if (shared.size() > mostNamespaces
+          && !held.contains(whole.id)
+          && whole.isIdle()
+          && disk.tryClose(whole.id)) {
+        shared.remove(whole.id);
+        for (OpenNamespace open : whole.byGateway) {
+          namespaces.remove(open.namespace);
+          open.close();
+        }
+      }
+    }
+    reviewIfTooMany();
+  }
+
+  int openNamespaces() {
+    return shared.size();
   }
 
   private PeerWriters writers(long namespace) {

@@ -30,6 +30,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +58,9 @@ public final class DiskAnswers implements AnswerDisk {
   /** The index that the loop has loaded its shards into. Only the loop uses it. */
   private int announcedGeneration;
 
+  /** Completes once the index lacks all that was closed. Only the loop uses it. */
+  private CompletableFuture<Void> forgotten = CompletableFuture.completedFuture(null);
+
   public DiskAnswers(
       Path directory, AnswerStore.Limits limits, ObjectStore store, AnswerStore.Node node) {
     this.limits = limits;
@@ -69,7 +73,7 @@ public final class DiskAnswers implements AnswerDisk {
           SqlState.IO_ERROR, "cannot keep answers in " + directory + ": " + e.getMessage(), e);
     }
     var retirements = new Retirements(store);
-    var manifests = new ManifestWriters(store, node, retirements);
+    var manifests = new ManifestWriters(store, node, retirements, limits.namespaces());
     runs = new RunCache(store, manifests, directory, limits.diskBytes() / 2);
     upkeep =
         new Upkeep(
@@ -234,6 +238,22 @@ public final class DiskAnswers implements AnswerDisk {
   }
 
   @Override
+  public boolean tryClose(long namespace) {
+    if (!upkeep.tryUnwatch(namespace)) {
+      return false;
+    }
+    Optional<Runs> closed = runs.remove(namespace);
+    forgotten =
+        CompletableFuture.runAsync(
+            () -> {
+              local.forget(namespace);
+              closed.ifPresent(Runs::close);
+            },
+            thread);
+    return true;
+  }
+
+  @Override
   public CompletableFuture<Void> erase(long namespace) {
     return CompletableFuture.completedFuture(namespace).thenComposeAsync(upkeep::retire, thread);
   }
@@ -257,6 +277,9 @@ public final class DiskAnswers implements AnswerDisk {
     private final SeriesReader series;
     private final ReadThrough readThrough;
 
+    /** A load must not take the index of this namespace's last life for its own. */
+    private final CompletableFuture<Void> opened = forgotten.exceptionally(_ -> null);
+
     NamespaceReader(CacheNamespace namespace, Consumer<Lookup> again) {
       id = namespace.id();
       loader = new SegmentLoader(store, local, runs, id);
@@ -275,7 +298,8 @@ public final class DiskAnswers implements AnswerDisk {
 
     @Override
     public CompletableFuture<Void> load(BitSet shards, Runnable ifSomeAreUnreadable) {
-      return loader.load(shards, ifSomeAreUnreadable);
+      return upkeep.keepOpenFor(
+          id, () -> opened.thenCompose(_ -> loader.load(shards, ifSomeAreUnreadable)));
     }
 
     @Override
@@ -295,13 +319,14 @@ public final class DiskAnswers implements AnswerDisk {
 
     @Override
     public CompletableFuture<RelayedReads.Found> readFor(RelayedReads.Wanted wanted) {
-      return CompletableFuture.supplyAsync(
+      Supplier<RelayedReads.Found> read =
           () -> {
             upkeep.noteUse(id);
             runs.of(id).refresh();
             return RelayedReads.serve(wanted, this::readStore);
-          },
-          Thread::startVirtualThread);
+          };
+      return upkeep.keepOpenFor(
+          id, () -> opened.thenApplyAsync(_ -> read.get(), Thread::startVirtualThread));
     }
 
     @Override

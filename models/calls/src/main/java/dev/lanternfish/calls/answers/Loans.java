@@ -66,6 +66,7 @@ final class Loans implements NamespaceGate.Lenders, Flusher.Flushable {
   private final CacheNamespace namespace;
   private final Supplier<Optional<ShardAssignment>> assignment;
   private final Map<Integer, Peer> lenders = new HashMap<>();
+  private final BitSet offered = new BitSet();
   private Map<Peer, List<Borrower>> unsent = new HashMap<>();
 
   Loans(
@@ -82,7 +83,11 @@ final class Loans implements NamespaceGate.Lenders, Flusher.Flushable {
   }
 
   /** The lender's side: looks up each key on the loop. */
-  static CompletableFuture<Found> lend(Keys wanted, Consumer<Lookup> lookUp) {
+  CompletableFuture<Found> lend(Keys wanted, Consumer<Lookup> lookUp) {
+    if (!wanted.keys().stream().allMatch(key -> offered.get(key.shard()))) {
+      return CompletableFuture.failedFuture(
+          StoreException.unclear("these answers were closed since they were offered", null));
+    }
     List<Loan> loans =
         wanted.keys().stream().map(key -> new Loan(key, new CompletableFuture<>())).toList();
     loans.forEach(lookUp);
@@ -113,6 +118,7 @@ final class Loans implements NamespaceGate.Lenders, Flusher.Flushable {
     if (current == null) {
       return;
     }
+    offered.or(loaded);
     Map<Peer, Map<Integer, Peer>> offers = new HashMap<>();
     for (int shard = 0; shard < ShardAssignment.SHARDS; shard++) {
       Peer owner = current.owner(shard);

@@ -268,6 +268,15 @@ final class LocalAnswers implements AutoCloseable {
     return namespaces;
   }
 
+  /** Takes a namespace all of whose answers are in the store. */
+  synchronized void forget(long namespace) {
+    if (!closed) {
+      index.forEachFingerprint(namespace, bits -> recent.remove(namespace, bits));
+    }
+    values.complete(namespace);
+    index.erase(namespace);
+  }
+
   synchronized void erase(long namespace) {
     forgetRecent();
     values.erase(namespace);

@@ -46,6 +46,9 @@ final class ManifestWriter {
   /** A removed file stays so long, for the workers that have yet to hear of its successors. */
   static final Duration GRACE = Duration.ofSeconds(30);
 
+  /** Longer than owners take between their peeks, so none that has it open still follows it. */
+  private static final Duration IDLE = Duration.ofSeconds(12);
+
   private static final int MOST_VERSIONS = 24;
   private static final int VERSIONS_KEPT = 8;
 
@@ -87,6 +90,7 @@ final class ManifestWriter {
   private volatile boolean hasHadRound;
   private volatile long roundBeganNanos = System.nanoTime() - GRACE.toNanos();
   private volatile long nextSweepNanos = System.nanoTime();
+  private volatile long usedAtNanos;
   private Set<String> reportedMissing = Set.of();
 
   ManifestWriter(ObjectStore store, long namespace, Retirements retirements) {
@@ -168,6 +172,19 @@ final class ManifestWriter {
   /** Whether it has just had a round. */
   boolean isBusy() {
     return System.nanoTime() - roundBeganNanos < STILL_NEWEST.toNanos();
+  }
+
+  void noteUse() {
+    usedAtNanos = System.nanoTime();
+  }
+
+  long usedAtNanos() {
+    return usedAtNanos;
+  }
+
+  /** Whether it has nothing left to write or delete, and nobody has needed it lately. */
+  synchronized boolean isIdle() {
+    return !running && toDelete.isEmpty() && System.nanoTime() - usedAtNanos > IDLE.toNanos();
   }
 
   /** Whether any worker has given it a change. */

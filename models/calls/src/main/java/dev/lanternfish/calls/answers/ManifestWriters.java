@@ -71,6 +71,7 @@ final class ManifestWriters implements Manifests {
   private final Rpc rpc;
   private final Membership membership;
   private final Retirements retirements;
+  private final int mostWriters;
   private final Map<Long, ManifestWriter> writers = new ConcurrentHashMap<>();
 
   /** Many workers ask for one version at once. */
@@ -83,7 +84,9 @@ final class ManifestWriters implements Manifests {
   private volatile boolean closed;
 
   /** Registers its handlers. */
-  ManifestWriters(ObjectStore store, AnswerStore.Node node, Retirements retirements) {
+  ManifestWriters(
+      ObjectStore store, AnswerStore.Node node, Retirements retirements, int mostWriters) {
+    this.mostWriters = mostWriters;
     this.store = store;
     this.retirements = retirements;
     rpc = node.rpc();
@@ -103,8 +106,13 @@ final class ManifestWriters implements Manifests {
   }
 
   private ManifestWriter here(long namespace) {
-    return writers.computeIfAbsent(
-        namespace, _ -> new ManifestWriter(store, namespace, retirements));
+    return writers.compute(
+        namespace,
+        (_, known) -> {
+          var writer = known == null ? new ManifestWriter(store, namespace, retirements) : known;
+          writer.noteUse();
+          return writer;
+        });
   }
 
   /** The writers on this worker, whether or not it is the first choice for them. */
@@ -232,6 +240,18 @@ final class ManifestWriters implements Manifests {
     } catch (CompletionException e) {
       throw SqlException.from(e);
     }
+  }
+
+  /** A writer that is needed again starts from the store, as its successor would. */
+  void forgetIdle() {
+    writers.entrySet().stream()
+        .map(each -> Map.entry(each.getKey(), each.getValue().usedAtNanos()))
+        .sorted(Map.Entry.comparingByValue())
+        .takeWhile(_ -> writers.size() > mostWriters)
+        .forEach(
+            each ->
+                writers.computeIfPresent(
+                    each.getKey(), (_, writer) -> writer.isIdle() ? null : writer));
   }
 
   void forget(long namespace) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -19,11 +20,12 @@ final class OpenNamespace implements Flusher.Flushable {
   private static final int PUT_BYTES_AT_ONCE = 1 << 20;
 
   final SharedNamespace whole;
+  final CacheNamespace namespace;
   final AnswerDisk.Reader reader;
   final NamespaceGate gate;
   private final AnswerStore store;
   private final AnswerStore.Node node;
-  private final CacheNamespace namespace;
+  private final Loans loans;
   private final IndexWaits indexWaits;
   private List<Entry> puts = new ArrayList<>();
   private long putBytes;
@@ -36,7 +38,7 @@ final class OpenNamespace implements Flusher.Flushable {
     node = store.node;
     whole.byGateway.add(this);
     reader = store.disk.open(namespace, this::enqueue);
-    var loans = new Loans(node.rpc(), node.loop(), node.flusher(), namespace, this::assignment);
+    loans = new Loans(node.rpc(), node.loop(), node.flusher(), namespace, this::assignment);
     gate =
         new NamespaceGate(
             node.loop(), NamespaceGate.ROUND, this::ownedShards, reader, loans, this::enqueue);
@@ -44,6 +46,7 @@ final class OpenNamespace implements Flusher.Flushable {
   }
 
   void lookUp(Lookup lookup) {
+    whole.noteLookUps(1);
     whole.peerWriters.greet();
     new Contested(lookup).start();
   }
@@ -51,6 +54,7 @@ final class OpenNamespace implements Flusher.Flushable {
   /** A key is settled here only if nothing about its shard was in doubt from start to end. */
   void lookUp(CallKey[] keys, Consumer<AnswerPage> listener) {
     PeerWriters peers = whole.peerWriters;
+    whole.noteLookUps(keys.length);
     peers.greet();
     whole.byGateway.forEach(OpenNamespace::flush);
     long epoch = peers.epoch();
@@ -87,6 +91,10 @@ final class OpenNamespace implements Flusher.Flushable {
     } else if (puts.size() == 1) {
       node.flusher().later(this);
     }
+  }
+
+  CompletableFuture<Loans.Found> lend(Loans.Keys wanted) {
+    return loans.lend(wanted, this::enqueue);
   }
 
   /** Looks on this node alone, whether or not the key's shard is loaded. */

@@ -8,7 +8,7 @@ import java.util.BitSet;
 /** The shards of one namespace in which this node may be buying answers that the store lacks. */
 final class OwnClaim {
   /** An answer has reached the spool so long after it was put, at the latest. */
-  private static final long SPOOLED_NANOS = SECONDS.toNanos(2);
+  static final long SPOOLED_NANOS = SECONDS.toNanos(2);
 
   private final BitSet shards = new BitSet();
   private final long[] usedAtNanos = new long[ShardAssignment.SHARDS];

@@ -56,9 +56,11 @@ final class PeerWriters implements Flusher.Flushable {
       new Method<>("answers.ask-rival", Question.class, Reply.class, PATIENCE);
 
   /**
-   * @param number rises with each that its maker sends
+   * @param life rises whenever its maker opens the namespace. The store has all answers of an
+   *     earlier life, and the maker may have none
+   * @param number rises with each that its maker sends in one life
    */
-  record Claim(long namespace, long number, List<Long> shardBits) {
+  record Claim(long namespace, long life, long number, List<Long> shardBits) {
     BitSet shards() {
       return BitSet.valueOf(shardBits.stream().mapToLong(Long::longValue).toArray());
     }
@@ -107,9 +109,15 @@ final class PeerWriters implements Flusher.Flushable {
     int openRequests;
     long givenUpAt = Long.MIN_VALUE;
     List<Inquiry> unsent = new ArrayList<>();
+    final long life;
+
+    PeerWriter(long life) {
+      this.life = life;
+    }
   }
 
   private final long namespace;
+  private final long life;
   private final Host host;
   private final Detours rpc;
   private final Membership membership;
@@ -140,7 +148,8 @@ final class PeerWriters implements Flusher.Flushable {
   private long shrunkAtNanos;
   private boolean untold;
 
-  PeerWriters(long namespace, Host host, AnswerStore.Node node) {
+  PeerWriters(long namespace, long life, Host host, AnswerStore.Node node) {
+    this.life = life;
     this.namespace = namespace;
     this.host = host;
     rpc = node.detours();
@@ -307,13 +316,33 @@ final class PeerWriters implements Flusher.Flushable {
   }
 
   void heard(Peer from, Claim claim) {
-    PeerWriter peerWriter = peerWriters.computeIfAbsent(from, _ -> new PeerWriter());
+    PeerWriter earlier = peerWriters.get(from);
+    if (earlier != null && claim.life() < earlier.life) {
+      loadAgain(claim.shards());
+      return;
+    }
+    boolean reopened = earlier != null && claim.life() > earlier.life;
+    PeerWriter peerWriter = earlier == null || reopened ? new PeerWriter(claim.life()) : earlier;
+    peerWriters.put(from, peerWriter);
     peerWriter.lastClaim = Math.max(peerWriter.lastClaim, claim.number());
     BitSet shards = claim.shards();
     peerWriter.shards.or(shards);
     recount();
     if (peerWriter.settling != null) {
       peerWriter.settling.andNot(shards);
+    }
+    if (earlier != null && reopened) {
+      loadAgain(earlier.shards);
+      stopAsking(earlier, Segment.allShards());
+    }
+  }
+
+  /** For shards whose answers are in the store, and no longer with the peer that bought them. */
+  private void loadAgain(BitSet shards) {
+    if (!shards.isEmpty()) {
+      host.unload(shards);
+      epoch++;
+      shards.stream().forEach(shard -> staleBefore[shard] = epoch);
     }
   }
 
@@ -350,7 +379,7 @@ final class PeerWriters implements Flusher.Flushable {
   }
 
   private Claim ownClaim() {
-    return new Claim(namespace, ++claims, Longs.asList(own.shards().toLongArray()));
+    return new Claim(namespace, life, ++claims, Longs.asList(own.shards().toLongArray()));
   }
 
   private Set<Peer> otherWorkers() {
@@ -443,6 +472,13 @@ final class PeerWriters implements Flusher.Flushable {
                 if (peerWriter == peerWriters.get(peer)) {
                   lose(peer);
                   exchangeClaimsLater(peer);
+                }
+                some.forEach(Inquiry::lostPeerWriter);
+                return;
+              }
+              if (reply.claim().life() != peerWriter.life) {
+                if (peerWriter == peerWriters.get(peer)) {
+                  heard(peer, reply.claim());
                 }
                 some.forEach(Inquiry::lostPeerWriter);
                 return;

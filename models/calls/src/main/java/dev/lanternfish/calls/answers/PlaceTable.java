@@ -112,6 +112,10 @@ final class PlaceTable implements AutoCloseable {
     return LongStream.range(0, size()).mapToObj(this::placeIn);
   }
 
+  LongStream fingerprints() {
+    return LongStream.range(0, size()).map(entry -> table.get(entry, FINGERPRINT));
+  }
+
   long size() {
     return table.size();
   }

@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
@@ -106,9 +107,12 @@ final class RunCache implements AutoCloseable {
   }
 
   void erase(long namespace) {
-    if (namespaces.remove(namespace) instanceof Runs runs) {
-      runs.close();
-    }
+    remove(namespace).ifPresent(Runs::close);
+  }
+
+  /** The caller closes them. */
+  Optional<Runs> remove(long namespace) {
+    return Optional.ofNullable(namespaces.remove(namespace));
   }
 
   @Override

@@ -13,15 +13,43 @@ import java.util.concurrent.TimeUnit;
 final class SharedNamespace implements PeerWriters.Host {
   private static final int READ_AFRESH_SECONDS = 10;
 
+  /** Longer than a peer waits for a reply, so none that it takes comes from a closed namespace. */
+  private static final long LEAST_IDLE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** One that was used much is dear to load again, and so stays open for longer. */
+  private static final long IDLE_NANOS_PER_KEY = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private static final long MOST_IDLE_NANOS = TimeUnit.HOURS.toNanos(1);
+
   final List<OpenNamespace> byGateway = new ArrayList<>();
   final PeerWriters peerWriters;
+  final long id;
   private final AnswerStore store;
-  private final long id;
+  private long usedAtNanos;
+  private long keys;
 
-  SharedNamespace(AnswerStore store, long id) {
+  SharedNamespace(AnswerStore store, long id, long life) {
     this.store = store;
     this.id = id;
-    peerWriters = new PeerWriters(id, this, store.node);
+    peerWriters = new PeerWriters(id, life, this, store.node);
+  }
+
+  void noteUse() {
+    usedAtNanos = store.node.loop().nanos();
+  }
+
+  void noteLookUps(int count) {
+    keys += count;
+  }
+
+  /** Whether it has long been unused, and the store has all its answers. */
+  boolean isIdle() {
+    long patience =
+        Math.max(
+            LEAST_IDLE_NANOS,
+            IDLE_NANOS_PER_KEY * Math.min(keys, MOST_IDLE_NANOS / IDLE_NANOS_PER_KEY));
+    return store.node.loop().nanos() - usedAtNanos > patience
+        && uploadedAtNanos() - usedAtNanos > OwnClaim.SPOOLED_NANOS;
   }
 
   @Override

@@ -1,5 +1,7 @@
 package dev.lanternfish.calls.answers;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.net.Timers;
 import dev.lanternfish.store.ObjectStore;
@@ -16,6 +18,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.Semaphore;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -53,6 +56,10 @@ final class Upkeep implements AutoCloseable {
   private final Semaphore uploaded = new Semaphore(0);
   private final Map<CacheNamespace, SegmentLoader> watched = new ConcurrentHashMap<>();
   private final Set<CacheNamespace> following = ConcurrentHashMap.newKeySet();
+
+  /** The namespaces whose files are being loaded or read. It guards their leaving the watched. */
+  private final Multiset<Long> atWork = HashMultiset.create();
+
   private final Set<Long> namespaces = ConcurrentHashMap.newKeySet();
   private final Set<Long> recentlyUsed = ConcurrentHashMap.newKeySet();
 
@@ -79,6 +86,7 @@ final class Upkeep implements AutoCloseable {
     every(Duration.ZERO, AT_ONCE, this::enterUploaded);
     every(Duration.ZERO, UPLOADS, () -> local.keepUnderCap(runs));
     every(UPLOADS, UPLOADS, compactor::review);
+    every(UPLOADS, UPLOADS, manifests::forgetIdle);
     every(CHECKS, CHECKS, this::followMerges);
     every(LONGEST_SPOOL, LONGEST_SPOOL, local.values::completeAll);
     every(REPAIRS, REPAIRS, this::repairIndex);
@@ -101,8 +109,46 @@ final class Upkeep implements AutoCloseable {
     watched.put(namespace, loader);
   }
 
+  /** Cancelling the result does not stop the work. */
+  <T> CompletableFuture<T> keepOpenFor(long namespace, Supplier<CompletableFuture<T>> work) {
+    synchronized (atWork) {
+      atWork.add(namespace);
+    }
+    CompletableFuture<T> done = work.get();
+    done.whenComplete((_, _) -> endWork(namespace));
+    return done.copy();
+  }
+
+  private boolean tryBeginFollowing(CacheNamespace namespace, SegmentLoader loader) {
+    synchronized (atWork) {
+      return watched.get(namespace) == loader
+          && following.add(namespace)
+          && atWork.add(namespace.id());
+    }
+  }
+
+  private void endWork(long namespace) {
+    synchronized (atWork) {
+      atWork.remove(namespace);
+    }
+  }
+
+  boolean tryUnwatch(long namespace) {
+    synchronized (atWork) {
+      if (atWork.contains(namespace)) {
+        return false;
+      }
+      watched.keySet().removeIf(each -> each.id() == namespace);
+      return true;
+    }
+  }
+
   void mayHaveMissedNews() {
     retirements.checkLater(namespaces);
+  }
+
+  int manifestWriters() {
+    return manifests.here().size();
   }
 
   void hurry() {
@@ -135,7 +181,7 @@ final class Upkeep implements AutoCloseable {
   private void followMerges() {
     watched.forEach(
         (namespace, loader) -> {
-          if (!retirements.isRetired(namespace.id()) && following.add(namespace)) {
+          if (!retirements.isRetired(namespace.id()) && tryBeginFollowing(namespace, loader)) {
             Thread.startVirtualThread(
                 () -> {
                   try {
@@ -146,6 +192,7 @@ final class Upkeep implements AutoCloseable {
                         .run();
                   } finally {
                     following.remove(namespace);
+                    endWork(namespace.id());
                   }
                 });
           }

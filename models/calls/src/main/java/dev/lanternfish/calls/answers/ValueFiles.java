@@ -175,6 +175,10 @@ final class ValueFiles implements AutoCloseable {
     return lastNumber;
   }
 
+  synchronized void complete(long namespace) {
+    tails.keySet().removeIf(tail -> tail.namespace() == namespace);
+  }
+
   synchronized List<Long> namespaces() {
     return files.values().stream().map(file -> file.namespace).distinct().toList();
   }

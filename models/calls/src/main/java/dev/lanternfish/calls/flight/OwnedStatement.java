@@ -169,7 +169,7 @@ final class OwnedStatement implements Account.Spender {
   public void end() {
     lanes.forEach(InboundLane::detach);
     lanes.clear();
-    answers.values().forEach(each -> each.searches.close());
+    answers.values().forEach(StatementAnswers::close);
     sites.values().forEach(site -> site.queue().close(InFlightCall::heirOf));
     onEnd.run();
   }

@@ -127,7 +127,9 @@ public final class Owner {
             delivery.purchase().statement(),
             room.new Share(),
             delivery.purchase().model());
-    return new BatchAnswers(delivery, answers, flights).keep();
+    CompletableFuture<Void> kept = new BatchAnswers(delivery, answers, flights).keep();
+    kept.whenCompleteAsync((_, _) -> answers.close(), loop);
+    return kept;
   }
 
   private boolean isByAnother(Delivery delivery) {

@@ -22,6 +22,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,6 +59,7 @@ final class StatementAnswers {
         AnswerScope.reachesCommon(model, statement)
             ? new NamespaceAccess(services, statement, share, model.inCommon())
             : null;
+    places().forEach(place -> services.storage().hold(place.namespace));
     searches = new SearchPacer(services.flusher(), share);
     failureMarks = new FailureMarks(model, own.scope);
     salt = CacheNamespace.salt(model);
@@ -65,6 +67,15 @@ final class StatementAnswers {
     run =
         ShardAssignment.hash(
             statement.id() + " " + statement.models().run() + " " + model.maxOutputTokens());
+  }
+
+  private Stream<NamespaceAccess> places() {
+    return Stream.concat(Stream.of(own), Stream.ofNullable(common));
+  }
+
+  void close() {
+    searches.close();
+    places().forEach(place -> services.storage().release(place.namespace));
   }
 
   long nanos() {

@@ -289,6 +289,11 @@ public final class SimulatedDisk implements AnswerDisk {
   public void onIndexReplaced(IntConsumer listener) {}
 
   @Override
+  public boolean tryClose(long namespace) {
+    return false;
+  }
+
+  @Override
   public CompletableFuture<Void> erase(long namespace) {
     throw new UnsupportedOperationException();
   }

@@ -31,6 +31,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** An answer store with a loop and a port of its own. It owns every shard unless told otherwise. */
@@ -64,9 +65,12 @@ final class Worker implements Membership, AutoCloseable {
   }
 
   Worker(String name, Path directory, ObjectStore store, long diskBytes) {
+    this(name, directory, store, new AnswerStore.Limits(4 << 20, 16 << 20, diskBytes));
+  }
+
+  Worker(String name, Path directory, ObjectStore store, AnswerStore.Limits limits) {
     rpc = RpcServer.start(transport, new RpcServer.Config(name, "127.0.0.1", null, 0, "for tests"));
     assignment = new ShardAssignment(List.of(rpc.self()));
-    var limits = new AnswerStore.Limits(4 << 20, 16 << 20, diskBytes);
     Rpc cuttable =
         Reflection.newProxy(
             Rpc.class,
@@ -153,9 +157,13 @@ final class Worker implements Membership, AutoCloseable {
   }
 
   List<Entry> put(List<Entry> entries) {
+    return put(NAMESPACE, entries);
+  }
+
+  List<Entry> put(CacheNamespace namespace, List<Entry> entries) {
     CallKey[] keys = entries.stream().map(Entry::key).toArray(CallKey[]::new);
     Stored[] values = entries.stream().map(Entry::stored).toArray(Stored[]::new);
-    loop.submit(() -> answers.put(NAMESPACE, keys, values)).syncUninterruptibly();
+    loop.submit(() -> answers.put(namespace, keys, values)).syncUninterruptibly();
     return entries;
   }
 
@@ -165,11 +173,16 @@ final class Worker implements Membership, AutoCloseable {
   }
 
   CompletableFuture<List<Entry>> find(List<Entry> entries, boolean large) {
+    return find(NAMESPACE, entries, large);
+  }
+
+  CompletableFuture<List<Entry>> find(
+      CacheNamespace namespace, List<Entry> entries, boolean large) {
     List<Asked> asked =
         entries.stream()
             .map(each -> new Asked(each.key(), large, new CompletableFuture<>()))
             .toList();
-    loop.execute(() -> asked.forEach(lookup -> answers.lookUp(NAMESPACE, lookup)));
+    loop.execute(() -> asked.forEach(lookup -> answers.lookUp(namespace, lookup)));
     return CompletableFuture.allOf(
             asked.stream().map(Asked::answer).toArray(CompletableFuture[]::new))
         .orTimeout(2, TimeUnit.MINUTES)
@@ -213,6 +226,10 @@ final class Worker implements Membership, AutoCloseable {
     CompletableFuture.completedFuture(NAMESPACE)
         .thenComposeAsync(_ -> answers.replicate(), loop)
         .join();
+  }
+
+  <T> T onLoop(Function<AnswerStore, T> work) {
+    return CompletableFuture.supplyAsync(() -> work.apply(answers), loop).join();
   }
 
   long replicaBytes() {
