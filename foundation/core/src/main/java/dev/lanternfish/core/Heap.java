@@ -1,6 +1,7 @@
 package dev.lanternfish.core;
 
 import com.google.common.base.Throwables;
+import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -23,6 +24,19 @@ public final class Heap {
   private static final double STATEMENTS_SHARE = 0.7;
 
   private static final double EXHAUSTED_SHARE = 0.95;
+
+  /** The collector gives an array of half a region or more whole regions of its own. */
+  private static final long REGION_BYTES =
+      Long.parseLong(
+          ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class)
+              .getVMOption("G1HeapRegionSize")
+              .getValue());
+
+  /** A row of this size is wide: whoever copies it makes room first. */
+  public static final long WIDE_BYTES = 1 << 20;
+
+  /** What all open {@link Room}s were made for. */
+  private static final AtomicLong EXPECTED = new AtomicLong();
 
   /** What all open claims hold together. */
   private static final AtomicLong CLAIMED = new AtomicLong();
@@ -61,7 +75,59 @@ public final class Heap {
     }
   }
 
+  /** Room for arrays that are about to be allocated. Close it once they are. */
+  public static final class Room implements AutoCloseable {
+    private static final Room NONE = new Room(0);
+
+    private final long bytes;
+
+    private Room(long bytes) {
+      this.bytes = bytes;
+    }
+
+    @Override
+    public void close() {
+      if (bytes > 0) {
+        EXPECTED.addAndGet(-bytes);
+      }
+    }
+  }
+
   private Heap() {}
+
+  /** What an array of this size takes. */
+  public static long footprint(long bytes) {
+    return REGION_BYTES == 0 || bytes < REGION_BYTES / 2
+        ? bytes
+        : (bytes / REGION_BYTES + 1) * REGION_BYTES;
+  }
+
+  /**
+   * What to set aside for copies of a row, which is nothing unless it is wide. It is capped, since
+   * whatever builds a very large value looks at the heap by itself.
+   */
+  public static long ofCopies(int copies, long bytes) {
+    return bytes < WIDE_BYTES ? 0 : Math.min(copies * footprint(bytes), MAX_BYTES / 16);
+  }
+
+  /**
+   * Fails with 53200 unless so many copies of something wide fit, beside those that other threads
+   * are making.
+   */
+  public static Room roomFor(int copies, long bytes) {
+    if (bytes < WIDE_BYTES) {
+      return Room.NONE;
+    }
+    var room = new Room(ofCopies(copies, bytes));
+    long all = EXPECTED.addAndGet(room.bytes);
+    try {
+      require(all, Long.MAX_VALUE);
+      return room;
+    } catch (SqlException e) {
+      room.close();
+      throw e;
+    }
+  }
 
   /** Notes if a class could not be initialized for lack of memory. The JVM never tries again. */
   public static void noteFailure(Throwable failure) {

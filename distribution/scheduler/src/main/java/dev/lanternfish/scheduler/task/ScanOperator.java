@@ -3,6 +3,7 @@ package dev.lanternfish.scheduler.task;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.lanternfish.core.Heap;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.exec.OperatorContext;
@@ -10,6 +11,7 @@ import dev.lanternfish.exec.SourceOperator;
 import dev.lanternfish.exec.call.EarlierRowKeys;
 import dev.lanternfish.exec.memory.Reservation;
 import dev.lanternfish.exec.memory.TaskMemory;
+import dev.lanternfish.exec.page.RowSizes;
 import dev.lanternfish.expr.PageProcessor;
 import dev.lanternfish.scheduler.protocol.TaskMethods.NextSplit;
 import dev.lanternfish.tables.spi.PageSource;
@@ -29,14 +31,22 @@ import org.jspecify.annotations.Nullable;
  * <p>A reader is most of what a waiting statement holds. So a scan that is held up while other
  * statements are being turned away parks: it closes its reader, and opens it again when needed. One
  * whose task has deferred its minimums starts parked, and one whose reader outgrows the free
- * memory, as over hundreds of columns, parks until it can have more.
+ * memory, as over hundreds of columns, parks until it can have more. A reader of wide rows is such
+ * a one, and also parks while other statements hold many of them.
  */
 final class ScanOperator implements SourceOperator {
   private static final long PARK_AFTER_MILLIS = 1000;
+  private static final long PARK_WIDE_AFTER_MILLIS = 50;
   private static final long RECLAIM_EVERY_MILLIS = 20;
   private static final int MOST_SHORTAGES = 2;
   private static final int LARGE_PART = 8;
   private static final long PATIENCE_MILLIS = 10_000;
+
+  /** The statements that it yields to may be waiting for this one's, on another node. */
+  private static final long MOST_YIELDING_MILLIS = 30_000;
+
+  /** A wide row as it is decoded, and as its expressions give it. */
+  private static final int COPIES = 2;
 
   private final Supplier<CompletableFuture<NextSplit>> splits;
   private final Function<Split, Supplier<PageSource>> open;
@@ -67,6 +77,11 @@ final class ScanOperator implements SourceOperator {
   private long splitRows;
   private int shortages;
   private long waitedMillis;
+  private long yieldedMillis;
+
+  /** The width of the last rows that it gave, if they were few. */
+  private long rowBytes;
+
   private boolean refused;
   private boolean finished;
 
@@ -102,6 +117,10 @@ final class ScanOperator implements SourceOperator {
     if (reader == null || (memory == null && !unpark())) {
       return null;
     }
+    if (yields(requireNonNull(memory).bytes())) {
+      park();
+      return null;
+    }
     Page page = null;
     try {
       if (arriving != null && !arriving.isDone()) {
@@ -112,7 +131,9 @@ final class ScanOperator implements SourceOperator {
         return null;
       }
       arriving = null;
-      page = read(reader);
+      try (var _ = Heap.roomFor(COPIES, rowBytes)) {
+        page = read(reader);
+      }
     } catch (RepeatedTexts.TooHeavy _) {
       requireNonNull(reader).startSlicing();
       return null;
@@ -133,6 +154,8 @@ final class ScanOperator implements SourceOperator {
       meter.splitEnded(splitRows);
     }
     if (page != null) {
+      rowBytes = RowSizes.ifFew(page);
+      yieldedMillis = 0;
       onOutput.accept(page);
     }
     return page == null || earlierKeys == null ? page : earlierKeys.append(page);
@@ -164,6 +187,9 @@ final class ScanOperator implements SourceOperator {
     Reservation held = requireNonNull(memory);
     if (bytes <= Split.MOST_ESTIMATED_BYTES) {
       held.forceResize(bytes);
+    } else if (held.bytes() <= Split.MOST_ESTIMATED_BYTES && yields(bytes)) {
+      refused = true;
+      throw new SqlException(SqlState.OUT_OF_MEMORY, "a scan must wait for other statements");
     } else if ((mustBeAlone(bytes) || !held.tryResize(bytes)) && !held.tryOverdraw(bytes)) {
       refused = true;
       readerBytes = 2 * bytes;
@@ -180,7 +206,24 @@ final class ScanOperator implements SourceOperator {
         && waitedMillis < PATIENCE_MILLIS;
   }
 
+  /** Says whether a reader of this size must wait, and if so notes the size. */
+  private boolean yields(long bytes) {
+    boolean yields =
+        bytes > Split.MOST_ESTIMATED_BYTES
+            && yieldedMillis < MOST_YIELDING_MILLIS
+            && taskMemory.yieldsToWideRows();
+    readerBytes = yields ? Math.max(readerBytes, bytes) : readerBytes;
+    return yields;
+  }
+
   private boolean unpark() {
+    if (yields(readerBytes)) {
+      if (timer.isDone()) {
+        yieldedMillis += RECLAIM_EVERY_MILLIS;
+        timer = after(RECLAIM_EVERY_MILLIS);
+      }
+      return false;
+    }
     memory =
         (mustBeAlone(readerBytes)
                 ? taskMemory.tryReclaimAlone(readerBytes)
@@ -235,7 +278,7 @@ final class ScanOperator implements SourceOperator {
         park();
       } else {
         pulledSinceTimer = false;
-        timer = after(PARK_AFTER_MILLIS);
+        timer = after(rowBytes < Heap.WIDE_BYTES ? PARK_AFTER_MILLIS : PARK_WIDE_AFTER_MILLIS);
       }
     }
     return timer;

@@ -1,6 +1,7 @@
 package dev.lanternfish.exec.driver;
 
 import dev.lanternfish.core.CancellationCheck;
+import dev.lanternfish.core.Heap;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.statement.Requester;
@@ -26,6 +27,10 @@ final class Driver {
   private static final Logger LOG = LoggerFactory.getLogger(Driver.class);
 
   private static final long MAX_PAGE_BYTES = 4 << 20;
+
+  /** Of a wide row, which an operator may make at once: by an expression, and to send or keep. */
+  private static final int COPIES = 2;
+
   private static final SqlException STOPPED =
       new SqlException(SqlState.QUERY_CANCELED, "the task has ended");
 
@@ -45,6 +50,9 @@ final class Driver {
     /** Whether it was full when the last turn offered it a page. */
     boolean wasFull;
 
+    /** The width of the last rows that it took, if they were few. */
+    long rowBytes;
+
     Link(Operator operator, OperatorContext context, int node) {
       this.operator = operator;
       this.context = context;
@@ -55,9 +63,22 @@ final class Driver {
       return rest == null && operator.isFinished();
     }
 
+    void add(Page page) {
+      rowBytes = RowSizes.ifFew(page);
+      try (var _ = Heap.roomFor(COPIES, rowBytes)) {
+        operator.addInput(page);
+      }
+    }
+
+    @Nullable Page take() {
+      try (var _ = Heap.roomFor(COPIES, rowBytes)) {
+        return operator.getOutput();
+      }
+    }
+
     /** A page may repeat one long value by reference, and the next operator may copy each row. */
     @Nullable Page output() {
-      Page page = rest == null ? operator.getOutput() : rest;
+      Page page = rest == null ? take() : rest;
       rest = null;
       int all = page == null ? 0 : page.getPositionCount();
       if (page == null || all <= 1 || RowSizes.end(page, 0, all, MAX_PAGE_BYTES) == all) {
@@ -165,7 +186,7 @@ final class Driver {
           if (link.node >= 0) {
             rowsByNode.addAndGet(link.node, page.getPositionCount());
           }
-          next.addInput(page);
+          links.get(i + 1).add(page);
         }
         moved |= page != null || link.operator.isWorking();
       }
@@ -178,7 +199,7 @@ final class Driver {
       }
     }
     if (!last.isFinished()) {
-      moved |= last.operator.getOutput() != null || last.operator.isWorking();
+      moved |= last.take() != null || last.operator.isWorking();
     }
     return moved || last.isFinished();
   }

@@ -1,9 +1,12 @@
 package dev.lanternfish.exec.memory;
 
+import static java.util.stream.Collectors.summarizingLong;
+
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +47,12 @@ public final class MemoryPool {
 
   /** However much other users hold, one may have this much, and the limits give way by as much. */
   private static final double USER_SHARE = 0.1;
+
+  /**
+   * Each operator takes one row however wide, so the scans stop once such rows hold this much.
+   * Statements that call models count apart, so that a stalled gateway stops no plain SQL.
+   */
+  private static final double WIDE_ROWS_SHARE = 0.3;
 
   // A user's statements are a crowd once they are so many, and hold this much.
   private static final int CROWD_STATEMENTS = 8;
@@ -246,6 +255,20 @@ public final class MemoryPool {
   synchronized boolean mayReclaim(Holder holder, long bytes) {
     return (fits(holder, bytes) && usedBytes(holder.statement) + bytes <= capacity * GROWTH_SHARE)
         || refuse();
+  }
+
+  /** The statement that holds the most goes on, since it may free them only at its end. */
+  synchronized boolean hasManyWideRowsBeside(Holder holder) {
+    Map<String, Long> byStatement = new HashMap<>();
+    for (TaskMemory task : accounts) {
+      if (task.wideBytes() > 0 && task.holder().calling == holder.calling && !task.isIdle()) {
+        byStatement.merge(task.holder().statement, task.wideBytes(), Long::sum);
+      }
+    }
+    long own = byStatement.getOrDefault(holder.statement, 0L);
+    LongSummaryStatistics all =
+        byStatement.values().stream().collect(summarizingLong(each -> each));
+    return all.getSum() > capacity * WIDE_ROWS_SHARE && own < all.getMax() && !refuse();
   }
 
   private boolean refuse() {

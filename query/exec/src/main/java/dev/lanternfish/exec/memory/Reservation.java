@@ -1,5 +1,6 @@
 package dev.lanternfish.exec.memory;
 
+import dev.lanternfish.core.Heap;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 
@@ -16,6 +17,10 @@ public final class Reservation implements AutoCloseable {
 
   private long bytes;
   private long takenBytes;
+
+  /** The part of those that it took in large steps without asking, as a wide row makes it. */
+  private long wideBytes;
+
   private volatile boolean closed;
 
   Reservation(TaskMemory task, long minimumBytes, long floorBytes) {
@@ -58,6 +63,11 @@ public final class Reservation implements AutoCloseable {
     if (!task.tryOverdraw(this)) {
       return false;
     }
+    long more = roundUp(newBytes) - takenBytes;
+    if (more > 0 && !closed) {
+      task.add(more);
+      takenBytes += more;
+    }
     forceResize(newBytes);
     return true;
   }
@@ -84,8 +94,19 @@ public final class Reservation implements AutoCloseable {
     bytes = newBytes;
     long needed = roundUp(newBytes);
     if (needed != takenBytes) {
-      task.add(needed - takenBytes);
+      long more = needed - takenBytes;
+      task.add(more);
       takenBytes = needed;
+      if (more < 0 || more >= Heap.WIDE_BYTES) {
+        setWideBytes(Math.max(0, wideBytes + more));
+      }
+    }
+  }
+
+  private void setWideBytes(long now) {
+    if (now != wideBytes) {
+      task.addWide(now - wideBytes);
+      wideBytes = now;
     }
   }
 
@@ -96,6 +117,7 @@ public final class Reservation implements AutoCloseable {
   @Override
   public synchronized void close() {
     task.add(-takenBytes);
+    setWideBytes(0);
     takenBytes = 0;
     bytes = 0;
     closed = true;

@@ -12,6 +12,7 @@ public final class TaskMemory implements AutoCloseable {
   private final MemoryPool.Holder holder;
   // Guarded by the pool.
   private long bytes;
+  private long wideBytes;
   private boolean closed;
   private volatile boolean deferred;
   private BooleanSupplier idle = () -> false;
@@ -131,6 +132,21 @@ public final class TaskMemory implements AutoCloseable {
       }
       add(minimumBytes);
       return Optional.of(reservation);
+    }
+  }
+
+  /** Whether it should read no more wide rows until other statements have passed theirs on. */
+  public boolean yieldsToWideRows() {
+    return pool.hasManyWideRowsBeside(holder);
+  }
+
+  long wideBytes() {
+    return wideBytes;
+  }
+
+  void addWide(long more) {
+    synchronized (pool) {
+      wideBytes += more;
     }
   }
 

@@ -14,6 +14,7 @@ import io.trino.spi.block.VariableWidthBlock;
  */
 public final class RowSizes {
   private static final int FIRST_STEP = 1024;
+  private static final int FEW_ROWS = 4;
 
   private RowSizes() {}
 
@@ -78,6 +79,12 @@ public final class RowSizes {
   private static boolean varies(Block block) {
     return block.getUnderlyingValueBlock() instanceof VariableWidthBlock
         || block.getUnderlyingValueBlock() instanceof ArrayBlock;
+  }
+
+  /** The mean of a page's rows if they are so few that they may be wide, and otherwise 0. */
+  public static long ifFew(Page page) {
+    int rows = page.getPositionCount();
+    return rows == 0 || rows > FEW_ROWS ? 0 : bytes(page, 0, rows) / rows;
   }
 
   /** No row weighs more than this. */

@@ -1,6 +1,7 @@
 package dev.lanternfish.tables.parquet;
 
 import com.google.common.hash.Hashing;
+import dev.lanternfish.core.Heap;
 import io.airlift.compress.v3.Decompressor;
 import io.airlift.compress.v3.lz4.Lz4Decompressor;
 import io.airlift.compress.v3.zstd.ZstdDecompressor;
@@ -32,6 +33,10 @@ import org.jspecify.annotations.Nullable;
 /** Turns the stored pages of one chunk into those that Trino's decoders take. */
 final class PageDecompressor {
   private static final int MOST_PAGE_BYTES = 500 << 20;
+
+  /** Besides its page, a wide value is held as it was decoded, and as its expressions give it. */
+  private static final int COPIES_OF_A_WIDE_VALUE = 2;
+
   private static final ParquetDataSourceId UNNAMED = new ParquetDataSourceId("a page");
 
   private final CompressionCodec codec;
@@ -42,6 +47,9 @@ final class PageDecompressor {
 
   /** Holds one page after another, and so stays in the processor's cache. */
   private byte[] reused = new byte[0];
+
+  /** The mean value of the page that had the widest. */
+  private long widest;
 
   PageDecompressor(
       ColumnChunkMetadata chunk, ColumnDescriptor column, boolean flat, LocalMemoryContext memory) {
@@ -85,6 +93,7 @@ final class PageDecompressor {
         && header.getCrc() != Hashing.crc32().hashBytes(body.toByteBuffer()).asInt()) {
       throw new IOException("a page does not match its checksum");
     }
+    reserve(header, codec == CompressionCodec.UNCOMPRESSED ? 0 : size);
     if (header.getType() == PageType.DICTIONARY_PAGE) {
       DictionaryPageHeader page = header.getDictionary_page_header();
       return new DictionaryPage(
@@ -129,6 +138,18 @@ final class PageDecompressor {
         0);
   }
 
+  /** The scan waits here, before anything is allocated, unless it may have so much. */
+  private void reserve(PageHeader header, int expandedBytes) {
+    int values =
+        header.getType() == PageType.DICTIONARY_PAGE
+            ? header.getDictionary_page_header().getNum_values()
+            : valueCount(header);
+    widest = Math.max(widest, header.getUncompressed_page_size() / Math.max(1, values));
+    memory.setBytes(
+        Heap.footprint(Math.max(expandedBytes, reused.length))
+            + Heap.ofCopies(COPIES_OF_A_WIDE_VALUE, widest));
+  }
+
   private boolean hasIntegerDeltas(ParquetEncoding values) {
     return hasIntegers && values == ParquetEncoding.DELTA_BINARY_PACKED;
   }
@@ -158,7 +179,6 @@ final class PageDecompressor {
     if (codec == CompressionCodec.UNCOMPRESSED || stored.length() == 0) {
       return stored;
     }
-    memory.setBytes(Math.max(size, reused.length));
     if (codec != CompressionCodec.ZSTD
         && codec != CompressionCodec.LZ4_RAW
         && !(codec == CompressionCodec.LZ4 && isBareLz4(stored, size))) {

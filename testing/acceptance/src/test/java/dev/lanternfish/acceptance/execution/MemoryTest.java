@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.ResultSet;
+import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,6 +80,49 @@ class MemoryTest {
           .isLessThan(BUDGET.operatorBytes());
       assertThat(other.number("SELECT sum(id) FROM tickets")).isEqualTo(ROWS * (ROWS + 1.0) / 2);
       sql.connection().unwrap(PGConnection.class).cancelQuery();
+    }
+  }
+
+  /** While the gateway stalls, nothing drains what the statements have read. */
+  @Test
+  void manyQueriesAboutRowsOfMegabytesRunOrFailAlone() throws Exception {
+    int statements = 40;
+    int repeats = 6_000_000 / 32;
+    try (Sql sql = cluster.connect()) {
+      sql.run(
+          "CREATE TABLE wide AS SELECT i AS id, repeat(md5(i::text), %d) AS body FROM generate_series(1, 4) i"
+              .formatted(repeats));
+    }
+    cluster.gateway().configure(Map.of("stalled", true, "context_tokens", 10_000_000));
+    List<Future<Boolean>> ran =
+        IntStream.range(0, statements)
+            .mapToObj(_ -> Rig.inBackground(() -> asksAboutWideRows(32 * repeats)))
+            .toList();
+    Rig.settled(rig::calls);
+    try (Sql other = cluster.connect()) {
+      assertThat(other.number("SELECT sum(id) FROM tickets")).isEqualTo(ROWS * (ROWS + 1.0) / 2);
+    }
+    Rig.settled(() -> rig.workerMetric(Rig.BUFFERED_BYTES));
+    cluster.gateway().configure(Map.of("stalled", false));
+
+    int finished = 0;
+    for (Future<Boolean> each : ran) {
+      finished += each.get(3, MINUTES) ? 1 : 0;
+    }
+    assertThat(finished).isPositive();
+    assertThat(worker().log()).content().doesNotContain("OutOfMemoryError");
+  }
+
+  /** False if it was refused for want of memory. */
+  private static boolean asksAboutWideRows(int length) throws Exception {
+    try (Sql sql = cluster.connect()) {
+      assertThat(sql.rows("SELECT id, length(body), ai_summarize('a ' || body) FROM wide"))
+          .extracting(row -> row.getFirst() + " " + row.get(1))
+          .containsExactlyInAnyOrder("1 " + length, "2 " + length, "3 " + length, "4 " + length);
+      return true;
+    } catch (SQLException e) {
+      assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo("53200");
+      return false;
     }
   }
 
