@@ -23,7 +23,7 @@ All 210 ran, 8 to 15 at a time. 1,207 checks held, and 24 failed.
 |---|---|---|
 | 6 | `known/limit_replay`, `known/sql_cases`, `planning/cases`, `sql/answers`, `suspects/minio_restart` | Open bugs: K10, K17, K21 twice (once under the id M6), Q3 and Z2028 |
 | 2 | `overload/busy_store` | Z2253, which is open. Its control with a prompt store fails too, with as many threads, as it does at f607b5d2. In one of three runs so did the control with four scans |
-| 1 | `answers/lost_batches` | **A new bug,** [Z4540](bugs/Z4540-live-answer-replaces-a-batchs.md). It held in a second run |
+| 1 | `answers/lost_batches` | **A new bug,** [Z4540](bugs/fixed/Z4540-live-answer-replaces-a-batchs.md). It held in a second run |
 | 4 | `leads/view_answers` | Its clocks run ahead of the store's, so nothing expires. The replacement, whose clocks start behind, held at 569262a8 |
 | 1 | `grants/late_audit_put` | It stops early. Z2601's page has the replacement |
 | 1 | `operations/restore_twice` | A port was taken. It held in a second run |

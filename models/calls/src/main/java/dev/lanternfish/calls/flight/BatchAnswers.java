@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.flight;
 
+import dev.lanternfish.core.model.ModelSettings;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -109,7 +110,8 @@ final class BatchAnswers {
         place.packVerdicts.learn(stored, this);
         return;
       }
-      if (!raced && !isBeingBought() && (stored == null || wasPassedOver(stored))) {
+      boolean absent = !raced && !isBeingBought() && (stored == null || wasPassedOver(stored));
+      if (absent) {
         var replaced = new Replaced();
         if (stored != null) {
           replaced.note(place.namespace, stored);
@@ -118,8 +120,13 @@ final class BatchAnswers {
         if (precedent.stored()) {
           new QuestionMarks(place).leave(delivery.question(), key.shard());
         }
-      } else if (place == answers.own && (stored == null || place.sourceOf(stored) == null)) {
-        // The job may not be allowed the other answer, and has paid for this one.
+      }
+      boolean mayLose =
+          absent
+              ? answers.statement.models().cache() == ModelSettings.Cache.OFF
+              : stored == null || place.sourceOf(stored) == null;
+      if (mayLose && place == answers.own) {
+        // The job has paid for this answer, and may not be allowed one that another buys.
         answers.note(key, delivery.question(), new RunNote.Settled(value));
       }
       done.complete(null);

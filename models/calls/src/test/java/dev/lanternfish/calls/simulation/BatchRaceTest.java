@@ -8,7 +8,6 @@ import dev.lanternfish.calls.batch.Delivery;
 import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.model.ModelSettings.Cache;
 import dev.lanternfish.core.model.Quota;
-import dev.lanternfish.knownbugs.KnownBug;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -58,7 +57,6 @@ class BatchRaceTest extends Simulated {
   }
 
   @Test
-  @KnownBug(value = "Z4540", failure = "expected: 0 but was")
   void theJobUsesAnswersThatCameWhileTheQuerysCallsWereQueued() {
     collectBatch();
     query.finish();
@@ -67,7 +65,6 @@ class BatchRaceTest extends Simulated {
   }
 
   @Test
-  @KnownBug(value = "Z4540", failure = "expected: 0 but was")
   void theJobUsesAnswersThatALaterQueryWithTheCacheOffHasReplaced() {
     query.cancel();
     world.time.run(20);
