@@ -1,5 +1,6 @@
 package dev.lanternfish.calls.simulation;
 
+import dev.lanternfish.knownbugs.KnownBug;
 import static dev.lanternfish.calls.simulation.OddReplies.chat;
 import static dev.lanternfish.calls.simulation.OddReplies.pick;
 import static dev.lanternfish.calls.simulation.OddReplies.reply;
@@ -561,5 +562,15 @@ class OddGatewaysTest extends Simulated {
             error ->
                 assertThat(error.state())
                     .isEqualTo(SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION));
+  }
+
+  @Test
+  @KnownBug(value = "Z6006", failure = "expected: 20L but was: 0L")
+  void aFallbackThatWritesTheFirstRepliesIsNotStoredAsTheModel() {
+    gateway.signs = _ -> "pebble";
+    world.query(rows("row", 20)).finish();
+    gateway.signs = _ -> "quill";
+
+    assertThat(world.query(rows("row", 20)).finish().stats().calls()).isEqualTo(20L);
   }
 }

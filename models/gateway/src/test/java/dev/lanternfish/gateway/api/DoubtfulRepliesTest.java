@@ -1,5 +1,6 @@
 package dev.lanternfish.gateway.api;
 
+import dev.lanternfish.knownbugs.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -199,6 +200,16 @@ class DoubtfulRepliesTest extends ProviderFixture {
       assertThat(repeats).isEqualTo(usual ? 0 : 1);
       assertThat(body(prompt, Tier.BATCH).contains("base64")).isEqualTo(usual);
     }
+  }
+
+  @Test
+  @KnownBug(value = "Z6013", failure = "not to be an instance of")
+  void base64OfAnotherWidthIsNoAnswerThoughItWasNotAskedFor() {
+    ByteBuffer doubles = ByteBuffer.allocate(16).order(ByteOrder.LITTLE_ENDIAN);
+    String coded = Base64.getEncoder().encodeToString(doubles.putDouble(0.6).putDouble(0.8).array());
+
+    assertThat(read(embed, ONE, 200, "{'data':[{'embedding':'" + coded + "'}]}"))
+        .isNotInstanceOf(Outcome.Answered.class);
   }
 
   @Test
