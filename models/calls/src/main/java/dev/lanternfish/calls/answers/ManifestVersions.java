@@ -87,10 +87,25 @@ final class ManifestVersions {
 
   /**
    * Has every change that was committed before this call. Callers share a look at the store. If no
-   * sound version of today's format is the newest, it is made from a listing of all files.
+   * sound version of today's format is the newest, or a newer one is seen to be lost, it is made
+   * from a listing of all files.
    */
   Manifest read() {
     return sharedLook().manifest();
+  }
+
+  /** The same for a worker that may not have seen a version which the store has since lost. */
+  Manifest readWithUnnamed() {
+    Manifest named = read();
+    List<AnswerFile> unnamed =
+        named.isWritten()
+            ? AnswerFile.list(store, namespace).stream()
+                .filter(file -> !named.knows(file.key()))
+                .toList()
+            : List.of();
+    return unnamed.isEmpty()
+        ? named
+        : named.with(List.of(Change.of(unnamed, List.of(), named.removals()))).asVersion(0);
   }
 
   private Seen sharedLook() {
@@ -157,6 +172,11 @@ final class ManifestVersions {
     }
     try {
       Optional<Manifest> found = fetch(store, key, clock.millis());
+      if (found.isPresent() && last instanceof Seen seen && lacksFiles(found.get(), seen)) {
+        LOG.warn("a later manifest of answers than {} is missing", store.uri(key));
+        return Manifest.first(
+            Sets.union(found.get().removed(), seen.manifest().removed()), clock.millis());
+      }
       if (found.isPresent() || denied.add(key, 1) < MOST_DENIALS) {
         return found.orElse(null);
       }
@@ -175,6 +195,18 @@ final class ManifestVersions {
             .map(Manifest::removed)
             .orElse(ImmutableSet.of());
     return Manifest.first(removed, clock.millis());
+  }
+
+  /**
+   * Whether a version has never heard of a file that an earlier look found, which means that the
+   * store has lost another. A removal is forgotten only once its file is deleted.
+   */
+  private boolean lacksFiles(Manifest found, Seen earlier) {
+    Set<String> unknown =
+        Sets.filter(earlier.manifest().files().keySet(), key -> !found.knows(key));
+    return !unknown.isEmpty()
+        && AnswerFile.list(store, namespace).stream()
+            .anyMatch(file -> unknown.contains(file.key()));
   }
 
   /** Empty if the version is gone. Fails if it is damaged. */

@@ -172,7 +172,7 @@ final class ManifestWriters implements Manifests {
         writer.equals(rpc.self())
             ? readHere(own)
             : ask(writer, namespace, READ, namespace).map(ManifestFile::unpack);
-    return served.orElseGet(own.versions::read);
+    return served.orElseGet(own.versions::readWithUnnamed);
   }
 
   /** Its first read also writes, which a store may refuse or be slow to do while it gives reads. */

@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.flight;
 
-import dev.lanternfish.core.model.ModelSettings;
 import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -11,6 +10,7 @@ import dev.lanternfish.calls.wire.CallKey;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.gateway.provider.Result;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;

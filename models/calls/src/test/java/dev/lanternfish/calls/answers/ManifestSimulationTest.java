@@ -27,6 +27,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -49,6 +51,47 @@ class ManifestSimulationTest {
         new World(seed).run();
       } catch (AssertionError e) {
         throw new AssertionError("seed " + seed, e);
+      }
+    }
+  }
+
+  /** The loss may be hidden by another worker, which then writes a version of the same number. */
+  @Test
+  void theLossOfTheNewestVersionsLosesNoFile() {
+    var samples = new Samples();
+    for (int seed = 0; seed < 100; seed++) {
+      var random = new Random(seed * 1_000_003L);
+      var store = new InMemoryStore();
+      var writer = new ManifestVersions(store, NAMESPACE);
+      List<String> files = new ArrayList<>();
+      Consumer<ManifestVersions> upload =
+          versions -> {
+            List<Entry> entries = samples.entries(2, 3);
+            String key =
+                CacheNamespace.prefix(NAMESPACE) + Segment.Name.of(NOW, files.size(), entries);
+            byte[] content = Segment.encode(entries);
+            store.put(key, content);
+            versions.commit(
+                List.of(
+                    new Change(
+                        Map.of(key, (long) content.length), List.of(), Manifest.SINCE_UNKNOWN)));
+            files.add(key);
+          };
+      for (int round = 0; round < 3; round++) {
+        IntStream.range(0, random.nextInt(2, 5)).forEach(_ -> upload.accept(writer));
+        store.list(ManifestFile.prefix(NAMESPACE)).reversed().stream()
+            .limit(random.nextInt(1, 3))
+            .forEach(version -> store.delete(version.key()));
+        if (random.nextBoolean()) {
+          upload.accept(new ManifestVersions(store, NAMESPACE));
+        }
+        for (Manifest read :
+            List.of(
+                writer.read(),
+                writer.read(),
+                new ManifestVersions(store, NAMESPACE).readWithUnnamed())) {
+          assertThat(read.files()).as("seed %d", seed).containsOnlyKeys(files);
+        }
       }
     }
   }

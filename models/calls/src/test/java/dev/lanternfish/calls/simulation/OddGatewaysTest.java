@@ -1,6 +1,5 @@
 package dev.lanternfish.calls.simulation;
 
-import dev.lanternfish.knownbugs.KnownBug;
 import static dev.lanternfish.calls.simulation.OddReplies.chat;
 import static dev.lanternfish.calls.simulation.OddReplies.pick;
 import static dev.lanternfish.calls.simulation.OddReplies.reply;
@@ -19,6 +18,7 @@ import dev.lanternfish.core.model.Model;
 import dev.lanternfish.core.model.ModelFunction;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

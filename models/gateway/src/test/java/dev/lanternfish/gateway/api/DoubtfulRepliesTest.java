@@ -1,6 +1,5 @@
 package dev.lanternfish.gateway.api;
 
-import dev.lanternfish.knownbugs.KnownBug;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +9,7 @@ import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Signature;
 import dev.lanternfish.gateway.provider.TokenUsage;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
@@ -206,7 +206,8 @@ class DoubtfulRepliesTest extends ProviderFixture {
   @KnownBug(value = "Z6013", failure = "not to be an instance of")
   void base64OfAnotherWidthIsNoAnswerThoughItWasNotAskedFor() {
     ByteBuffer doubles = ByteBuffer.allocate(16).order(ByteOrder.LITTLE_ENDIAN);
-    String coded = Base64.getEncoder().encodeToString(doubles.putDouble(0.6).putDouble(0.8).array());
+    String coded =
+        Base64.getEncoder().encodeToString(doubles.putDouble(0.6).putDouble(0.8).array());
 
     assertThat(read(embed, ONE, 200, "{'data':[{'embedding':'" + coded + "'}]}"))
         .isNotInstanceOf(Outcome.Answered.class);
