@@ -1,5 +1,6 @@
 package dev.lanternfish.core.model;
 
+import com.fasterxml.jackson.annotation.JsonCreator;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import java.util.Set;
@@ -87,7 +88,13 @@ public record ModelSettings(
      * delay. It is not the default, since the query may then get other answers than the stored
      * ones. It suits users who value their wait more. See journal/answers-from-their-owner.md.
      */
-    EAGER
+    EAGER;
+
+    /** The open batches of store format 5 have a boolean. */
+    @JsonCreator(mode = JsonCreator.Mode.DELEGATING)
+    static Hedging of(Object stored) {
+      return stored instanceof Boolean on ? (on ? ON : OFF) : valueOf(stored.toString());
+    }
   }
 
   public enum ErrorPolicy {
