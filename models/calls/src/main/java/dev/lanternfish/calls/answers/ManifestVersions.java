@@ -174,8 +174,10 @@ final class ManifestVersions {
       Optional<Manifest> found = fetch(store, key, clock.millis());
       if (found.isPresent() && last instanceof Seen seen && lacksFiles(found.get(), seen)) {
         LOG.warn("a later manifest of answers than {} is missing", store.uri(key));
-        return Manifest.first(
-            Sets.union(found.get().removed(), seen.manifest().removed()), clock.millis());
+        Set<Long> removed = Sets.union(found.get().removed(), seen.manifest().removed());
+        // What it names stays named, so that a missing file is still noticed.
+        return Manifest.first(removed, clock.millis())
+            .with(List.of(Change.of(found.get().files().values(), List.of(), 0)));
       }
       if (found.isPresent() || denied.add(key, 1) < MOST_DENIALS) {
         return found.orElse(null);
@@ -204,7 +206,8 @@ final class ManifestVersions {
   private boolean lacksFiles(Manifest found, Seen earlier) {
     Set<String> unknown =
         Sets.filter(earlier.manifest().files().keySet(), key -> !found.knows(key));
-    return !unknown.isEmpty()
+    return found.isWritten()
+        && !unknown.isEmpty()
         && AnswerFile.list(store, namespace).stream()
             .anyMatch(file -> unknown.contains(file.key()));
   }
