@@ -184,7 +184,10 @@ final class ManifestWriter {
 
   /** Whether it has nothing left to write or delete, and nobody has needed it lately. */
   synchronized boolean isIdle() {
-    return !running && toDelete.isEmpty() && System.nanoTime() - usedAtNanos > IDLE.toNanos();
+    return !running
+        && toDelete.isEmpty()
+        && strays.isEmpty()
+        && System.nanoTime() - usedAtNanos > IDLE.toNanos();
   }
 
   /** Whether any worker has given it a change. */
