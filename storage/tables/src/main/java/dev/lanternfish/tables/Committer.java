@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import java.util.function.LongSupplier;
 import static java.util.Objects.requireNonNull;
 
 import com.google.common.base.Stopwatch;
@@ -221,13 +222,20 @@ final class Committer {
   private void requireKept(CatalogSnapshot newest) {
     long version = names.catalogVersion();
     Supplier<List<Retention.Pin>> pins = Suppliers.memoize(() -> Retention.pinsOf(newest, version));
-    long oldest = names.forJob() && !pins.get().isEmpty() ? staged.mergedOnto() : version;
-    Retention.requireKept(oldest, Retention.horizon(newest));
+    LongSupplier oldest =
+        () -> names.forJob() && !pins.get().isEmpty() ? staged.mergedOnto() : version;
+    // Every commit waits for this, so the pins are read only where a horizon has passed.
+    if (version < Retention.horizon(newest)) {
+      Retention.requireKept(oldest.getAsLong(), Retention.horizon(newest));
+    }
     for (TableChange change : staged.tables()) {
-      if (change.after() instanceof TableEntry after && !after.equals(change.before())) {
+      if (change.after() instanceof TableEntry after
+          && !after.equals(change.before())
+          && version < Retention.horizon(newest, after.folder())) {
         boolean spared =
             change.before() == null || pins.get().stream().anyMatch(pin -> pin.holds(after));
-        Retention.requireKept(spared ? oldest : version, Retention.horizon(newest, after.folder()));
+        Retention.requireKept(
+            spared ? oldest.getAsLong() : version, Retention.horizon(newest, after.folder()));
       }
     }
   }

@@ -1,5 +1,9 @@
 package dev.lanternfish.tables;
 
+import org.junit.jupiter.api.Test;
+import java.util.stream.Stream;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.Optional;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
@@ -26,7 +30,15 @@ import org.junit.jupiter.params.provider.ValueSource;
  * was restored or is from format 3.
  */
 class BookmarkTest {
-  private final ObjectStore store = new InMemoryStore();
+  private final AtomicInteger bookmarksRead = new AtomicInteger();
+  private final ObjectStore store =
+      new InMemoryStore() {
+        @Override
+        public Optional<byte[]> get(String key) {
+          bookmarksRead.addAndGet(key.startsWith("catalog/bookmarks/") ? 1 : 0);
+          return super.get(key);
+        }
+      };
   private final Warehouse warehouse;
   private long version;
 
@@ -58,6 +70,22 @@ class BookmarkTest {
       warehouse.catalog.bookmark(version, keys);
     }
     warehouse.catalog.commit(_ -> trial.reads().pin(job));
+  }
+
+  @Test
+  void jobsThatShareAVersionReadEachBookmarkOnce() {
+    version = warehouse.catalog.snapshot().version();
+    List<Transaction> trials = Stream.generate(warehouse.tables::begin).limit(20).toList();
+    for (int job = 0; job < trials.size(); job++) {
+      try (Transaction trial = trials.get(job)) {
+        submit("job" + job, trial, _ -> true, true);
+      }
+    }
+    bookmarksRead.set(0);
+
+    trials.forEach(_ -> warehouse.tables.beginAt(version).close());
+
+    assertThat(bookmarksRead).hasValue(trials.size());
   }
 
   private void assertJobHasItsRow() {

@@ -1,5 +1,9 @@
 package dev.lanternfish.store.catalog;
 
+import java.time.Duration;
+import com.google.common.collect.Lists;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.cache.Cache;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -35,6 +39,7 @@ final class CatalogLog {
   private static final Pattern NUMBERED = Pattern.compile("00(\\d{18})\\.json");
   private static final Pattern BOOKMARK =
       Pattern.compile(BOOKMARKS + "00(\\d{18})(\\.[0-9a-f-]{36})?\\.json");
+  private static final int UNIONS_KEPT = 16;
   private static final int CHECKPOINTS_KEPT = 3;
 
   /** Stands in for a pruned entry, and stops a node that knows only format 1. */
@@ -72,6 +77,14 @@ final class CatalogLog {
   private final ObjectStore store;
   private final EntryCopies spares;
   private final RecentEntries recent = new RecentEntries();
+
+  /** By version. Hundreds of jobs may share one, and each would otherwise read all its bookmarks. */
+  private final Cache<Long, Union> unions =
+      CacheBuilder.newBuilder()
+          .maximumSize(UNIONS_KEPT)
+          .expireAfterAccess(Duration.ofMinutes(1))
+          .softValues()
+          .build();
 
   CatalogLog(ObjectStore store) {
     this.store = store;
@@ -244,17 +257,29 @@ final class CatalogLog {
     return bookmarkKey(version).replace(".json", ".");
   }
 
+  private record Union(Set<String> keys, CatalogSnapshot parts) {}
+
   /** What a version's bookmarks hold together, and the first needed file that is missing. */
   private record Bookmarked(Optional<CatalogSnapshot> union, Optional<String> missing) {}
 
   private Bookmarked readBookmarks(long version, List<PinnedSnapshot> needed) {
+    List<String> keys = Lists.transform(store.list(bookmarkStem(version)), ObjectStore.Listed::key);
     Set<String> found = new HashSet<>();
     CatalogSnapshot union = null;
-    for (ObjectStore.Listed file : store.list(bookmarkStem(version))) {
-      if (readCopy(file.key(), version).orElse(null) instanceof CatalogSnapshot part) {
-        found.add(file.key());
+    if (unions.getIfPresent(version) instanceof Union known
+        && Set.copyOf(keys).containsAll(known.keys())) {
+      found.addAll(known.keys());
+      union = known.parts();
+    }
+    for (String key : keys) {
+      if (!found.contains(key)
+          && readCopy(key, version).orElse(null) instanceof CatalogSnapshot part) {
+        found.add(key);
         union = union == null ? part : union.union(part);
       }
+    }
+    if (union != null && found.size() > 1) {
+      unions.put(version, new Union(Set.copyOf(found), union));
     }
     Optional<CatalogSnapshot> all = Optional.ofNullable(union);
     return new Bookmarked(
