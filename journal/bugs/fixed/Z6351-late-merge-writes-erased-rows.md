@@ -11,3 +11,4 @@ A worker read a merge's files, and froze. A row was deleted and vacuumed. The wo
 A text index's file has the same name on any worker, so it cannot go for that reason. The worker deletes it if its data file has gone; no test covers that.
 
 **Cost.** Two messages for each merged file, and one request for each indexed one. A worker that is killed between a late upload and the deletion leaves the file to the next collection.
+Statements that write have the same fault, which [stays open](../Z7000-late-statement-writes-erased-rows.md).

@@ -1,12 +1,11 @@
 package dev.lanternfish.store.catalog;
 
-import java.time.Duration;
-import com.google.common.collect.Lists;
-import com.google.common.cache.CacheBuilder;
-import com.google.common.cache.Cache;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
+import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.store.Deletions;
@@ -14,6 +13,7 @@ import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.Sealed;
 import dev.lanternfish.store.StoreException;
 import dev.lanternfish.store.catalog.CatalogSnapshot.Versioned;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.HashSet;
 import java.util.List;
@@ -78,7 +78,9 @@ final class CatalogLog {
   private final EntryCopies spares;
   private final RecentEntries recent = new RecentEntries();
 
-  /** By version. Hundreds of jobs may share one, and each would otherwise read all its bookmarks. */
+  /**
+   * By version. Hundreds of jobs may share one, and each would otherwise read all its bookmarks.
+   */
   private final Cache<Long, Union> unions =
       CacheBuilder.newBuilder()
           .maximumSize(UNIONS_KEPT)
