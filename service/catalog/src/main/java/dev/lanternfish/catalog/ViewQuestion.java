@@ -64,6 +64,7 @@ public record ViewQuestion(
    * @param columns the view's columns that its answer reaches, through any expression
    * @param rows a hash of the tables and conditions below it
    * @param uses a hash of the expressions that it stands in
+   * @param beside hashes of the other columns of its select list
    */
   public record RandomCall(
       String model,
@@ -71,10 +72,15 @@ public record ViewQuestion(
       List<String> inputs,
       List<String> columns,
       String rows,
-      String uses) {
+      String uses,
+      List<String> beside) {
     public boolean asksLike(RandomCall other) {
+      return form.equals(other.form) && readsLike(other);
+    }
+
+    /** Whether it asks the same model about some of the same stored columns. */
+    public boolean readsLike(RandomCall other) {
       return model.equals(other.model)
-          && form.equals(other.form)
           && (inputs.equals(other.inputs) || !Collections.disjoint(inputs, other.inputs));
     }
   }

@@ -13,6 +13,7 @@ import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
 import dev.lanternfish.plan.logical.Variable;
 import dev.lanternfish.planner.algebra.ColumnLineage;
+import dev.lanternfish.planner.algebra.Logic;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.algebra.SharedQueries;
 import java.util.ArrayDeque;
@@ -82,6 +83,16 @@ public final class Derivations {
         : value;
   }
 
+  /** Whether a value is a group's key, or another name for one. */
+  boolean isGroupKey(Term value) {
+    if (nodes.stream()
+        .anyMatch(node -> node instanceof Rel.Aggregate && Rels.defined(node).contains(value))) {
+      return true;
+    }
+    return !withoutAlias(value).equals(value)
+        && isGroupKey(lineage.madeFrom((Variable) value).getFirst());
+  }
+
   /** The values and all the terms that they are made from, each once, in their written order. */
   public List<Term> partsOf(List<Term> values) {
     List<Term> found = new ArrayList<>();
@@ -133,6 +144,25 @@ public final class Derivations {
         nodesOf(rel).stream()
             .flatMap(node -> node instanceof Rel.Scan scan ? Stream.of(nameOf(scan)) : Stream.of());
     return hash(Stream.concat(sources, conditionsIn(rel).map(this::of)).sorted().toList());
+  }
+
+  /** Hashes of the conditions that join some scans to others. */
+  List<String> joinsOf(List<Rel.Scan> scans) {
+    return nodes.stream()
+        .filter(node -> node instanceof Rel.Filter || node instanceof Rel.Join)
+        .flatMap(node -> Rels.terms(node).stream())
+        .flatMap(condition -> Logic.conjuncts(condition).stream())
+        .filter(
+            condition ->
+                inputsOf(List.of(condition)).stream()
+                        .map(input -> scans.contains(input.scan))
+                        .distinct()
+                        .count()
+                    == 2)
+        .map(this::of)
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   static String nameOf(Rel.Scan scan) {

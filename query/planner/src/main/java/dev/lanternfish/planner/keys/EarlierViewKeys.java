@@ -2,6 +2,7 @@ package dev.lanternfish.planner.keys;
 
 import dev.lanternfish.core.expr.Expr;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.JoinKind;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.SharedQuery;
@@ -22,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,6 +46,36 @@ public record EarlierViewKeys(@Nullable List<Long> knownByName) implements Earli
   public Rel addTo(Rel rel) {
     var origins = EarlierOrigins.ofFormat4();
     return addToCalls(SharedQueries.replace(rel, query -> addTo(query, origins)), origins);
+  }
+
+  /**
+   * Whether each random call of a finished plan can find what the earlier release stored. That had
+   * no key for sorted or limited rows, though today's plan gives them one in case it differed.
+   */
+  public static boolean findAll(Rel rel) {
+    return SharedQueries.nodes(rel).stream()
+        .flatMap(
+            node ->
+                node instanceof Rel.Calls calls && hasRandomCall(calls)
+                    ? Stream.of(calls)
+                    : Stream.empty())
+        .allMatch(
+            calls ->
+                !isSortedOrLimited(calls.input())
+                    && calls.steps().stream()
+                        .flatMap(step -> step.calls().stream())
+                        .allMatch(call -> !call.site().isRandom() || call.site().earlierKeys()));
+  }
+
+  private static boolean isSortedOrLimited(Rel rel) {
+    return !Rels.hasAtMostOneRow(rel)
+        && switch (rel) {
+          case Rel.Sort _, Rel.Limit _ -> true;
+          case Rel.Aggregate _ -> false;
+          case Rel.Join join when !join.kind().putsOutPairs() || join.kind() == JoinKind.SINGLE ->
+              isSortedOrLimited(join.left());
+          default -> Rels.inputs(rel).stream().anyMatch(EarlierViewKeys::isSortedOrLimited);
+        };
   }
 
   /** 0.4.0 keyed no call of a shared query. */

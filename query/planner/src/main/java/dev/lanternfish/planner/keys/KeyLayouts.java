@@ -14,6 +14,7 @@ import dev.lanternfish.planner.algebra.SharedQueries;
 import dev.lanternfish.planner.algebra.Terms;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -41,6 +42,9 @@ public record KeyLayouts(Map<Integer, List<List<KeyPart>>> byCall) {
   public static final KeyLayouts NONE = new KeyLayouts(Map.of());
 
   private static final String ORIGIN_OF = "origin_of_answer";
+
+  /** The catalog holds a hash of each. */
+  private static final int MOST_LISTED_ROWS = 200;
 
   /** A key's values, each with its description. */
   private record Key(List<Term> values, List<KeyPart> parts) {}
@@ -70,6 +74,19 @@ public record KeyLayouts(Map<Integer, List<List<KeyPart>>> byCall) {
   public boolean continues(int call, List<List<KeyPart>> earlier) {
     return of(call).isEmpty()
         || earlier.stream().allMatch(old -> of(call).stream().anyMatch(now -> areAlike(now, old)));
+  }
+
+  /** Whether a new query may have reordered the branches that a call's rows come from. */
+  public boolean mayHaveSwapped(int call, List<List<KeyPart>> earlier) {
+    return earlier.stream()
+        .anyMatch(
+            old ->
+                of(call).stream()
+                    .filter(now -> areAlike(now, old))
+                    .anyMatch(
+                        now ->
+                            IntStream.range(0, now.size())
+                                .anyMatch(i -> now.get(i).mayHaveSwapped(old.get(i)))));
   }
 
   private static boolean areAlike(List<KeyPart> now, List<KeyPart> earlier) {
@@ -162,32 +179,45 @@ public record KeyLayouts(Map<Integer, List<List<KeyPart>>> byCall) {
     List<Derivations.Input> asked = derivations.inputsOf(call.withoutRowKey());
     List<KeyPart> parts = new ArrayList<>();
     for (Term value : values) {
+      Term own = derivations.withoutAlias(value);
       Set<Variable> read = Terms.variables(value);
       boolean isDependent = !read.isEmpty() && dependent.containsAll(read);
+      // A group has the same key whichever branch or row of a list gives it.
+      boolean goesByValue = derivations.isGroupKey(value) && !isSetIndex(own, derivations);
       parts.add(
-          ofBranches(derivations.withoutAlias(value), derivations, isDependent)
+          ofBranches(own, call, derivations, isDependent)
+              .map(
+                  part ->
+                      goesByValue
+                          ? new KeyPart(List.of(""), List.of(derivations.of(value)), isDependent)
+                          : part)
               .orElseGet(() -> ofValue(value, asked, derivations, isDependent)));
     }
     return new Key(values, parts);
   }
 
-  /** Two readings of one table are told apart by which of the call's inputs they give. */
+  /**
+   * Two readings of one table are told apart by which of the call's inputs they give, and by their
+   * joins.
+   */
   private static KeyPart ofValue(
       Term value, List<Derivations.Input> asked, Derivations derivations, boolean dependent) {
-    List<Rel.Scan> scans =
-        Lists.transform(derivations.inputsOf(List.of(value)), Derivations.Input::scan);
+    List<Derivations.Input> inputs = derivations.inputsOf(List.of(value));
+    List<Rel.Scan> scans = Lists.transform(inputs, Derivations.Input::scan);
+    boolean isPlace = inputs.stream().anyMatch(input -> input.position() < 0);
     List<Object> detail =
         List.of(
             derivations.of(value),
             Lists.transform(scans, Derivations::nameOf),
+            isPlace ? derivations.joinsOf(scans) : List.of(),
             Lists.transform(asked, input -> scans.contains(input.scan())));
     return new KeyPart(
         List.of(sourceOf(value, derivations)), List.of(Derivations.hash(detail)), dependent);
   }
 
-  /** Empty unless a union gives the value, or it numbers grouping sets. */
+  /** Empty unless a union gives the value, or it numbers grouping sets or the rows of a list. */
   private static Optional<KeyPart> ofBranches(
-      Term value, Derivations derivations, boolean dependent) {
+      Term value, Term.ModelAnswer call, Derivations derivations, boolean dependent) {
     for (Rel node : derivations.nodes()) {
       if (node instanceof Rel.SetOperation union && union.variables().contains(value)) {
         int column = union.variables().indexOf(value);
@@ -195,8 +225,23 @@ public record KeyLayouts(Map<Integer, List<List<KeyPart>>> byCall) {
         return Optional.of(
             new KeyPart(
                 branches.stream().map(b -> sourceOf(b.outputs().get(column), derivations)).toList(),
-                branches.stream().map(branch -> derivations.ofRows(branch.rel())).toList(),
+                branches.stream()
+                    .map(branch -> detailOf(union, branch, call, derivations))
+                    .toList(),
                 dependent));
+      }
+      if (node instanceof Rel.Rows list
+          && !list.variables().isEmpty()
+          && list.variables().getLast().equals(value)) {
+        List<String> rows =
+            list.rows().stream()
+                .limit(MOST_LISTED_ROWS)
+                .map(
+                    row ->
+                        Derivations.hash(
+                            Lists.transform(row.subList(0, row.size() - 1), derivations::of)))
+                .toList();
+        return Optional.of(new KeyPart(Collections.nCopies(rows.size(), ""), rows, dependent));
       }
       if (node instanceof Rel.Expand expand && expand.setIndex().equals(value)) {
         List<String> sets =
@@ -212,12 +257,34 @@ public record KeyLayouts(Map<Integer, List<List<KeyPart>>> byCall) {
     return Optional.empty();
   }
 
+  private static boolean isSetIndex(Term value, Derivations derivations) {
+    return derivations.nodes().stream()
+        .anyMatch(node -> node instanceof Rel.Expand expand && expand.setIndex().equals(value));
+  }
+
+  /** A branch is known by its rows, by what it gives the call, and by any text that labels it. */
+  private static String detailOf(
+      Rel.SetOperation union, Query branch, Term.ModelAnswer call, Derivations derivations) {
+    List<Term> read = derivations.partsOf(call.withoutRowKey());
+    Stream<String> outputs =
+        union.columnsOf(branch).entrySet().stream()
+            .filter(
+                column ->
+                    read.contains(column.getKey())
+                        || (derivations.partsOf(List.of(column.getValue())).getLast()
+                                instanceof Term.Literal(_, String _)
+                            && derivations.inputsOf(List.of(column.getValue())).isEmpty()))
+            .map(column -> derivations.of(column.getValue()));
+    return Derivations.hash(List.of(derivations.ofRows(branch.rel()), outputs.sorted().toList()));
+  }
+
   private static String sourceOf(Term value, Derivations derivations) {
-    return Derivations.hash(
+    List<String> columns =
         derivations.inputsOf(List.of(value)).stream()
             .map(Derivations.Input::id)
             .distinct()
-            .toList());
+            .toList();
+    return columns.isEmpty() ? "" : Derivations.hash(columns);
   }
 
   /** The variables of the sides that have at most one row for each row of the other side. */

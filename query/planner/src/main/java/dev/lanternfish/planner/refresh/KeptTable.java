@@ -72,6 +72,11 @@ public final class KeptTable {
         NO_CONFIDENCE);
   }
 
+  /** The digests that a query yields first keep no answer. */
+  public void leaveOut(Query digests) {
+    add(digests.rel(), digests.outputs().getFirst(), Terms.nullOf(type), NO_CONFIDENCE);
+  }
+
   /** The same rows of one scan, which also reads a hidden column. */
   static Rel withHidden(Rel rows, Variable column, int position) {
     return rows instanceof Rel.Scan scan

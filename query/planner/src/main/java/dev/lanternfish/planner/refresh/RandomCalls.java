@@ -16,8 +16,8 @@ import java.util.stream.Stream;
 
 /** All that can tell one random call of a view's bound query from another, in any later query. */
 public final class RandomCalls {
-  /** A term, and the relations whose rows it is computed for. */
-  private record Place(List<Rel> rows, Term term) {}
+  /** A term, and the relations whose rows it is computed for, with those terms beside it. */
+  private record Place(List<Rel> rows, Term term, List<Term> beside) {}
 
   private final Query query;
   private final Derivations derivations;
@@ -63,6 +63,16 @@ public final class RandomCalls {
         placesOf(call).map(place -> derivations.of(place.term)).sorted().toList());
   }
 
+  /** Hashes of the other columns of its select list, which tell a union's branches apart. */
+  public List<String> besideOf(Term.ModelAnswer call) {
+    return placesOf(call)
+        .flatMap(place -> place.beside.stream())
+        .filter(term -> !Terms.takesRandomAnswer(term))
+        .map(derivations::of)
+        .distinct()
+        .toList();
+  }
+
   private Stream<Place> placesOf(Term.ModelAnswer call) {
     return derivations.nodes().stream()
         .flatMap(RandomCalls::placesIn)
@@ -78,13 +88,13 @@ public final class RandomCalls {
     return Stream.concat(
         own,
         Rels.subqueries(node).stream()
-            .map(inner -> new Place(List.of(inner.query()), inner.value())));
+            .map(inner -> new Place(List.of(inner.query()), inner.value(), List.of())));
   }
 
   private static Stream<Place> placesIn(List<Rel> rows, List<Term> terms) {
     return terms.stream()
         .flatMap(term -> Logic.conjuncts(term).stream())
-        .map(term -> new Place(rows, term));
+        .map(term -> new Place(rows, term, terms));
   }
 
   static Predicate<Term> isDraw(Term.ModelAnswer call) {

@@ -90,7 +90,24 @@ public final class ShownAnswers {
 
   /** Yields the digest and the answer of each row whose equal shows one in this column. */
   public Query answers(Term.ModelAnswer call, int column) {
-    var old = new Shown(column);
+    return pair(call, new Shown(column, JoinKind.ANTI));
+  }
+
+  /** The same for the rows that are picked. */
+  public Query pickedAnswers(Term.ModelAnswer call, int column) {
+    return pair(call, new Shown(column, JoinKind.SEMI));
+  }
+
+  /** Yields how many of the rows that are not picked show an answer in this column. */
+  public Query wanted(int column) {
+    var old = new Shown(column, JoinKind.ANTI);
+    Rel.AggregateValue rows = count(List.of());
+    Rel answered = new Rel.Filter(old.rows, Logic.not(Logic.isNull(old.answer)));
+    return new Query(
+        new Rel.Aggregate(answered, List.of(), List.of(rows)), List.of(rows.variable()));
+  }
+
+  private Query pair(Term.ModelAnswer call, Shown old) {
     var now = new Asked(call);
     var oldNumber = new Variable("number", SqlType.BIGINT);
     var newNumber = new Variable("number", SqlType.BIGINT);
@@ -120,7 +137,7 @@ public final class ShownAnswers {
    * are gone.
    */
   public Query doubts(Term.ModelAnswer call, int column) {
-    var old = new Shown(column);
+    var old = new Shown(column, JoinKind.ANTI);
     var now = new Asked(call);
     Assignment oldGroup = Assignment.of("values", old.values);
     Assignment newGroup = Assignment.of("values", now.values);
@@ -158,24 +175,24 @@ public final class ShownAnswers {
     return Assignment.of("values", RowOrigins.digestOf(Lists.transform(compared, columns::get)));
   }
 
-  /** The view's rows that are not picked. */
+  /** The view's rows that are picked, under SEMI, or the others, under ANTI. */
   private final class Shown {
     final Rel rows;
     final Term values;
     final Term answer;
     final List<Term> place;
 
-    Shown(int column) {
+    Shown(int column, JoinKind kind) {
       var stored = new ViewRows(view);
       Assignment digest = valuesOf(stored.shown());
       place = List.of(stored.column(Scan.FILE_PATH), stored.column(Scan.ROW_POSITION));
-      rows = new Rel.Compute(withoutPicked(stored.all(), place), List.of(digest));
+      rows = new Rel.Compute(joinPicked(kind, stored.all(), place), List.of(digest));
       values = digest.variable();
       answer = stored.column(column);
     }
   }
 
-  private Rel withoutPicked(Rel rows, List<Term> place) {
+  private Rel joinPicked(JoinKind kind, Rel rows, List<Term> place) {
     if (picked == null) {
       return rows;
     }
@@ -183,7 +200,7 @@ public final class ShownAnswers {
     var position = new Variable("position", SqlType.BIGINT);
     Rel withFile = KeptTable.withHidden(Rels.copy(picked, new HashMap<>()), file, Scan.FILE_PATH);
     return new Rel.Join(
-        JoinKind.ANTI,
+        kind,
         rows,
         KeptTable.withHidden(withFile, position, Scan.ROW_POSITION),
         Logic.and(

@@ -316,18 +316,26 @@ final class KeptAnswers {
     if (random.isLost(call)) {
       var rows = new KeptTable(call.type(), false);
       rows.addAnswers(random.answersFromRows(call));
-      kept =
-          store(rows.query(_ -> Logic.TRUE), now.question(), "rows")
-              .map(table -> new ViewQuestion.Kept(table, List.of()));
+      kept = storeRandom(rows, now.question());
       if (kept.isEmpty()) {
         random.requireNoneWanted(call);
       }
+    } else if (kept.isPresent() && request != null && request.picked != null) {
+      var rows = new KeptTable(call.type(), false);
+      rows.leaveOut(random.pickedFromKept(call));
+      rows.addKept(table(kept.get().table()).source());
+      kept = storeRandom(rows, now.question());
     }
     kept.ifPresent(answers -> ofDraws.put(draw.number(), table(answers.table()).source()));
     after.add(
         now.question()
             .withDraw(draw.withKeys(random.layouts().of(draw.number())))
             .keeping(kept.orElse(null)));
+  }
+
+  private Optional<ViewQuestion.Kept> storeRandom(KeptTable rows, ViewQuestion question) {
+    return store(rows.query(_ -> Logic.TRUE), question, "rows")
+        .map(table -> new ViewQuestion.Kept(table, List.of()));
   }
 
   /** Empty if no text keeps its answer. */

@@ -84,6 +84,7 @@ final class RandomAnswers {
   private boolean hasOtherKeys(Draw earlier) {
     return earlier.keys() instanceof List<List<KeyPart>> keys
         ? !layouts.continues(earlier.number(), keys)
+            || (view.replacement() != null && layouts.mayHaveSwapped(earlier.number(), keys))
         : view.replacement() != null;
   }
 
@@ -166,7 +167,7 @@ final class RandomAnswers {
         && questions.draws().doubtful().orElse(null) instanceof ViewQuestion.RandomCall call) {
       throw new SqlException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "\"%s\" had several random calls like %s, and nothing tells whose answers it is to keep: keep that column's name until the others are dropped, or %s"
+          "\"%s\" had several random calls like %s, and nothing tells whose answers it is to keep: keep its column's name, and what sets it apart, until the others are dropped, or %s"
               .formatted(entry.name(), nameOf(call), AFRESH));
     }
     for (Term.ModelAnswer call : calls()) {
@@ -180,6 +181,10 @@ final class RandomAnswers {
 
   private void checkLost(Term.ModelAnswer call) {
     String reason = requireNonNull(lost.get(call.occurrence()));
+    if (questions.draws().hasOtherArguments(call.occurrence())) {
+      throw refusal(
+          call, reason, "change its texts first, with nothing else, and its rows in a second step");
+    }
     if (columnOf(call).isEmpty()
         || shown().decides(call)
         || KeptCalls.readsConfidence(questions.query(), call)) {
@@ -242,14 +247,7 @@ final class RandomAnswers {
   /** Yields the rows of a lost call's table of kept answers. It fails if it would have to guess. */
   Query answersFromRows(Term.ModelAnswer call) {
     int column = columnOf(call).orElseThrow();
-    long doubts =
-        (Long)
-            requireNonNull(
-                new Queries(scope)
-                    .collectStored(shown().doubts(call, column))
-                    .getFirst()
-                    .getFirst());
-    if (doubts > 0) {
+    if (count(shown().doubts(call, column)) > 0) {
       throw refusal(
           call,
           "rows with different texts are equal in all other columns",
@@ -258,9 +256,22 @@ final class RandomAnswers {
     return shown().answers(call, column);
   }
 
+  private long count(Query query) {
+    return (Long) requireNonNull(new Queries(scope).collectStored(query).getFirst().getFirst());
+  }
+
+  /** Yields the digests that EXCEPT WHERE takes out of a call's table of kept answers. */
+  Query pickedFromKept(Term.ModelAnswer call) {
+    if (columnOf(call).isEmpty() || shown().decides(call)) {
+      throw SqlException.unsupported(
+          "EXCEPT WHERE beside kept random answers that are no longer a whole column, or that a condition uses,");
+    }
+    return shown().pickedAnswers(call, columnOf(call).orElseThrow());
+  }
+
   /** For a call of which {@link #answersFromRows} gave none. */
   void requireNoneWanted(Term.ModelAnswer call) {
-    if (requireNonNull(request).picked() == null) {
+    if (count(shown().wanted(columnOf(call).orElseThrow())) > 0) {
       throw refusal(
           call,
           "no row has the same other columns as before",

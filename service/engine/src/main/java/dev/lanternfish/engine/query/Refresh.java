@@ -21,10 +21,12 @@ import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
 import dev.lanternfish.plan.logical.Term;
+import dev.lanternfish.planner.Phase;
 import dev.lanternfish.planner.PlannedQuery;
 import dev.lanternfish.planner.RecallSite;
 import dev.lanternfish.planner.algebra.Rels;
 import dev.lanternfish.planner.keys.EarlierKeys;
+import dev.lanternfish.planner.keys.EarlierViewKeys;
 import dev.lanternfish.planner.keys.KeyLayouts;
 import dev.lanternfish.scheduler.Submitter;
 import dev.lanternfish.scheduler.piece.CarryOver;
@@ -230,9 +232,7 @@ public final class Refresh implements Submitter, CarryOver {
       return false;
     }
     if (view.earlierKeys() != null) {
-      return view.questions() == null
-          && !canFindAll(
-              new Executions(scope).planWith(earlierKeys(), query, null, Long.MAX_VALUE));
+      return view.questions() == null && !findsEarlierKeys();
     }
     if (last.get().holdRandomAnswers()) {
       return keeps || !keepsAllPieces();
@@ -244,10 +244,9 @@ public final class Refresh implements Submitter, CarryOver {
             && !files.exists(view.pieces()));
   }
 
-  private static boolean canFindAll(PlannedQuery plan) {
-    return plan.plan().callSites().stream()
-        .filter(CallSite::isRandom)
-        .allMatch(CallSite::earlierKeys);
+  private boolean findsEarlierKeys() {
+    PlannedQuery plan = new Executions(scope).planWith(earlierKeys(), query, null, Long.MAX_VALUE);
+    return EarlierViewKeys.findAll(plan.after(Phase.PACE).rel());
   }
 
   private boolean keepsAllPieces() {

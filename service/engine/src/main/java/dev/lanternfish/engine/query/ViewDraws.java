@@ -57,6 +57,17 @@ final class ViewDraws {
           draw().call() instanceof RandomCall before ? before.columns() : earlier.columns());
     }
 
+    long sharedNeighbours() {
+      return draw().call() instanceof RandomCall before
+          ? before.beside().stream().filter(now.identity.beside()::contains).count()
+          : 0;
+    }
+
+    /** Another expression may give the same texts. */
+    boolean mayAskAlike() {
+      return asksAlike() || (sharesAColumn() && matches(now.identity::readsLike));
+    }
+
     boolean hasThePlace() {
       return earlier.function() == now.call.function()
           && draw().occurrence() == now.call.occurrence();
@@ -73,7 +84,8 @@ final class ViewDraws {
           .thenComparing(Pair::sharesAColumn)
           .thenComparing(p -> p.matches(old -> old.columns().equals(p.now.identity.columns())))
           .thenComparing(p -> p.matches(old -> old.rows().equals(p.now.identity.rows())))
-          .thenComparing(p -> p.matches(old -> old.uses().equals(p.now.identity.uses())));
+          .thenComparing(p -> p.matches(old -> old.uses().equals(p.now.identity.uses())))
+          .thenComparingLong(Pair::sharedNeighbours);
 
   private final Map<Integer, Integer> numbers = new HashMap<>();
 
@@ -105,7 +117,7 @@ final class ViewDraws {
     doubtful =
         candidates.stream()
             .filter(pair -> !pairs.containsKey(pair.draw().number()))
-            .filter(pair -> pair.asksTheSame() && !pair.sharesAColumn())
+            .filter(Pair::asksTheSame)
             .filter(
                 pair ->
                     pairs.get(numbers.get(pair.now.call.occurrence())) instanceof Pair chosen
@@ -145,7 +157,8 @@ final class ViewDraws {
                                 facts.columnsReachedBy(call),
                                 column -> view.query().columns().get(column).name())),
                         facts.rowsOf(call),
-                        facts.usesOf(call))))
+                        facts.usesOf(call),
+                        facts.besideOf(call))))
         .toList();
   }
 
@@ -175,9 +188,13 @@ final class ViewDraws {
     return Optional.ofNullable(pairs.get(number)).map(Pair::draw);
   }
 
-  /** The earlier call, if this one asks any row the same. */
+  /** The earlier call, if this one may ask any row the same. */
   Optional<Draw> continued(int number) {
-    return Optional.ofNullable(pairs.get(number)).filter(Pair::asksAlike).map(Pair::draw);
+    return Optional.ofNullable(pairs.get(number)).filter(Pair::mayAskAlike).map(Pair::draw);
+  }
+
+  boolean hasOtherArguments(int number) {
+    return pairs.get(number) instanceof Pair pair && !pair.asksAlike();
   }
 
   /** The columns that showed its answers bare. Empty if no refresh has recorded the call. */

@@ -322,6 +322,9 @@ class RandomAnswersOfViewsTest {
           id % 2 AS a, id % 3 AS b, @ AS x FROM notes GROUP BY 1, 2 ; id % 3 AS b, id % 2 AS a, @ AS x FROM notes GROUP BY 1, 2
           a, b, @ AS x FROM (SELECT DISTINCT a, b FROM notes) d    ; a, b, @ AS x FROM (SELECT DISTINCT b, a FROM notes) d
           a, b, @ AS x FROM notes WHERE id < 3 UNION ALL SELECT a, b, @ FROM notes WHERE id >= 3 ; a, b, @ AS x FROM notes WHERE id >= 3 UNION ALL SELECT a, b, @ FROM notes WHERE id < 3
+          n.a, n.b, @ AS x FROM notes n JOIN replies s ON s.id = n.id JOIN replies r ON r.id = 7 - n.id ; n.a, n.b, @ AS x FROM notes n JOIN replies r ON r.id = 7 - n.id JOIN replies s ON s.id = n.id
+          a, 1 AS b, @ AS x FROM notes UNION ALL SELECT a, 2, @ FROM notes ; a, 2 AS b, @ AS x FROM notes UNION ALL SELECT a, 1, @ FROM notes
+          a, b, @ AS x FROM (TABLE notes UNION ALL SELECT * FROM notes WHERE id < 3) u GROUP BY 1, 2 ; a, b, @ AS x FROM (SELECT * FROM notes WHERE id < 3 UNION ALL TABLE notes) u GROUP BY 1, 2
           a, b, @ AS x FROM notes                                  ; a, b, @ AS x, top FROM notes, (SELECT id AS top FROM replies ORDER BY 1 LIMIT 1) r
           """)
   void rowsKeepTheirAnswersWhenTheirKeysAreWrittenOtherwise(String first, String second)
@@ -353,6 +356,11 @@ class RandomAnswersOfViewsTest {
       textBlock =
           """
           id, trim(@) AS x FROM notes n              ; id, trim(@) AS x FROM notes n JOIN replies USING (id)
+          @ AS x FROM (SELECT body FROM notes WHERE b = 0 UNION ALL SELECT body FROM notes WHERE b = 1 UNION ALL SELECT body FROM notes WHERE b = 2) n ; @ AS x FROM (SELECT body FROM notes WHERE b = 0 UNION ALL SELECT body FROM notes WHERE b = 2) n
+          @ AS x FROM (SELECT body FROM notes UNION ALL SELECT upper(body) FROM notes) n ; @ AS x FROM (SELECT upper(body) AS body FROM notes UNION ALL SELECT body FROM notes) n
+          @ AS x FROM (SELECT body FROM notes WHERE id < 3 UNION ALL SELECT body FROM notes WHERE id > 3) n ; @ AS x FROM (SELECT body FROM notes WHERE id >= 4 UNION ALL SELECT body FROM notes WHERE id <= 2) n
+          @ AS x FROM (VALUES ('de'), ('fr')) n (body) ; @ AS x FROM (VALUES ('ar'), ('de'), ('fr')) n (body)
+          id, @ AS x FROM notes n ; id, @ AS x FROM (SELECT id, coalesce(o.body, r.body) AS body FROM notes o LEFT JOIN replies r USING (id)) n
           id, @ AS x, @ AS y FROM notes n            ; id, @ AS z FROM notes n
           id, x FROM (SELECT id, @ AS x FROM notes n) s WHERE x > '' ; id, x FROM (SELECT id, @ AS x FROM notes n JOIN replies USING (id)) s WHERE x > ''
           @ AS x FROM notes n                        ; @ AS x FROM notes n JOIN replies USING (id)
@@ -437,6 +445,26 @@ class RandomAnswersOfViewsTest {
         assertThat(numbers.replies() - before).as(query).isEqualTo(text.contains("ai_") ? 12 : 6);
       }
     }
+  }
+
+  @Test
+  void exceptWherePicksKeptAnswersAndExcusesNoOthers() throws Exception {
+    createNotes();
+    String query =
+        REPLACE + "SELECT id, %s AS c, " + DRAW.formatted("n.body") + " AS x FROM notes n";
+    String join = " JOIN replies USING (id) WITH NO DATA";
+    String keep = "REFRESH MATERIALIZED VIEW jokes KEEP ANSWERS";
+    String others = "SELECT x FROM jokes WHERE id <> 3 ORDER BY id";
+    sql.run(query.formatted("a"));
+    var rows = sql.rows(others);
+    long before = numbers.replies();
+
+    sql.run(query.formatted("a + 2") + join);
+    assertRefused(keep + " EXCEPT WHERE id = 3", "no row has the same other columns");
+    sql.run(query.formatted("a") + join + "; " + keep + "; " + keep + " EXCEPT WHERE id = 3");
+
+    assertThat(sql.rows(others)).isEqualTo(rows);
+    assertThat(sql.number("SELECT x::int FROM jokes WHERE id = 3")).isEqualTo(before + 1);
   }
 
   @Test
