@@ -10,4 +10,6 @@ All that followed Outlook's `<?xml:namespace ... />` was lost. `12</br>34` becam
 **Fix.** `HtmlTokens` divides the text by HTML's rules, and `HtmlText` keeps only the open blocks. [The design](../../shorter-texts.md) says why it is not jsoup's tree, which is the test's oracle.
 A text is HTML only if it has an end tag, a declaration or a whole start tag that can hardly be anything else. In other texts, only whole entities are decoded. The tests were seen to fail first.
 
+**A tester (a model) then found** that a sentence which names `<script>` and `<head>` lost its rest, and that `10<sup>3</sup>` gave `103`. An element that never ends now hides nothing, and the power is written `10^3`. See also [Z6963](Z6963-views-keep-a-functions-old-results.md).
+
 **Cost.** The function's result changes for such texts, so their stored answers no longer apply. A stray `</div>` parts two words that a browser would join.

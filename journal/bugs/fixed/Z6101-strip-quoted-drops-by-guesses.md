@@ -18,4 +18,6 @@ Forwards under French, Apple Mail's and MailMate's marks were lost. So were sent
 
 A mail with nothing left is returned whole.
 
+**A tester (a model) then found** that a forward was dropped if its subject came after the sixth line of its header (Z6966). The subject is now looked for at any distance, and the message stays if there is none.
+
 **Cost.** More tokens stay, such as an earlier message under "On 5 Jan, Ana wrote:" with no address and no `>`. The test had expected that one to go, but it cannot be told from a writer who cites a courier's note.

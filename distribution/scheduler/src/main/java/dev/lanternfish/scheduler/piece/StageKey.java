@@ -10,6 +10,8 @@ import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.databind.jsontype.TypeSerializer;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.databind.util.StdConverter;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.Maps;
 import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import dev.lanternfish.core.Json;
@@ -25,6 +27,7 @@ import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Function;
 
 /**
@@ -40,6 +43,13 @@ public final class StageKey {
    * outcomes.
    */
   private static final int FORMAT_WITH_COPIED_CALLS = FORMAT + 1;
+
+  /**
+   * The built-in functions whose results have changed between releases, with a number to raise at
+   * each change. A stage that calls one finds no earlier piece, so a view computes its rows again.
+   */
+  private static final Map<String, Integer> REVISIONS =
+      ImmutableMap.of("strip_html", 2, "strip_quoted", 2);
 
   /** Leaves out what may change between runs without changing a row. */
   private static final ObjectMapper ESSENTIALS =
@@ -87,7 +97,11 @@ public final class StageKey {
     try {
       byte[] plan = ESSENTIALS.writeValueAsBytes(fragment);
       return Hashing.sha256()
-          .hashBytes(Bytes.concat(plan, Json.write(List.of(formatOf(fragment), buckets, shared))))
+          .hashBytes(
+              Bytes.concat(
+                  plan,
+                  Json.write(List.of(formatOf(fragment), buckets, shared)),
+                  revisionsIn(plan)))
           .toString();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -100,6 +114,13 @@ public final class StageKey {
     return TimeReads.mayOccurIn(fragment)
         ? Hashing.sha256().hashString(key + now, UTF_8).toString()
         : key;
+  }
+
+  /** Empty for most plans. A column of such a name counts too, which only costs its old pieces. */
+  private static byte[] revisionsIn(byte[] plan) {
+    Map<String, Integer> called =
+        Maps.filterKeys(REVISIONS, name -> Bytes.indexOf(plan, Json.write(name)) >= 0);
+    return called.isEmpty() ? new byte[0] : Json.write(called);
   }
 
   private static int formatOf(Fragment fragment) {

@@ -159,6 +159,19 @@ class ReuseTest {
         .allSatisfy(plan -> assertThat(lineage(plan)).isPresent());
   }
 
+  /** Z6963. The digests are those of these plans before any function had a revision. */
+  @Test
+  void onlyAFunctionWhoseResultsHaveChangedLosesItsEarlierPieces() {
+    assertThat(lineageCalling("upper")).isEqualTo("ef0f08858ef7");
+    assertThat(lineageCalling("strip_html")).isNotEqualTo("c67af4e75ba5");
+    assertThat(lineageCalling("strip_quoted")).isNotEqualTo("21c8816d5ce1");
+  }
+
+  private static String lineageCalling(String function) {
+    Expr value = new Expr.Call(function, List.of(BODY), SqlType.TEXT);
+    return lineage(new Project(TICKETS, List.of(BODY, value))).orElseThrow().substring(0, 12);
+  }
+
   @Test
   void failedRowsOutliveATakeoverAndAreTriedAgainOnResume() {
     PieceLog log = open(1);

@@ -70,6 +70,9 @@ public final class HtmlText implements HtmlTokens.Listener {
 
   private int quotesOfLastLine;
 
+  /** Whether a superscript has just begun. */
+  private boolean raised;
+
   private HtmlText() {}
 
   private static Set<String> names(String list) {
@@ -119,6 +122,7 @@ public final class HtmlText implements HtmlTokens.Listener {
       close(open.size() - 1);
     }
     part(name);
+    raised |= name.equals("sup");
     if (isTracked(name) && open.size() < DEEPEST_ELEMENT) {
       open.add(name);
       count(name, 1);
@@ -201,8 +205,13 @@ public final class HtmlText implements HtmlTokens.Listener {
       startLine();
     } else if (space) {
       text.append(' ');
+    } else if (raised
+        && Character.isDigit(text.charAt(text.length() - 1))
+        && (Character.isDigit(next) || next == '-')) {
+      text.append('^');
     }
     text.append(next);
+    raised = false;
     newlines = 0;
     space = false;
   }

@@ -100,11 +100,11 @@ final class HtmlTokens {
     }
   }
 
-  /** Only a script or a style that never ends takes the rest of the text with it. */
+  /** One that never ends may only be named in a sentence, so the rest of the text stays. */
   private void readContent(String name) {
     int from = position;
     int end = endless.contains(name) ? html.length() : findEndTag(name);
-    if (end == html.length() && !name.equals("script") && !name.equals("style")) {
+    if (end == html.length()) {
       endless.add(name);
       return;
     }

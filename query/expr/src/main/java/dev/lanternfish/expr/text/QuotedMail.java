@@ -110,7 +110,7 @@ public final class QuotedMail {
         if (line < lastReply) {
           restOfSignature = 0;
           keep(line);
-        } else if (introducesWhatFollows()) {
+        } else if (introducesWhatFollows() || mayHaveForwardsSubject(line)) {
           // The writer passes that message on, or has replied inside it.
           kept.append(mail, line, mail.length());
           return;
@@ -142,6 +142,19 @@ public final class QuotedMail {
   private boolean introducesWhatFollows() {
     String words = kept.toString().strip();
     return pointsBelow || words.isEmpty() || words.endsWith(":");
+  }
+
+  /** A header may be long, or have blank lines. It is in doubt until its subject is found. */
+  private boolean mayHaveForwardsSubject(int line) {
+    int field = is(ORIGINAL, line) ? wordsFrom(after(line)) : line;
+    if (!is(FROM, field)) {
+      return false;
+    }
+    while (field < mail.length() && !is(SUBJECT, field)) {
+      CancellationCheck.spend(1);
+      field = after(field);
+    }
+    return field == mail.length() || is(FORWARD_SUBJECT, field);
   }
 
   private int findLastReply() {

@@ -46,6 +46,8 @@ class TextFunctionsTest {
           <div>Thanks</div>-- <br>Ana                                      | Thanks~-- ~Ana
           Ana <ana@example.com> wrote:~> 1 < 2 &amp;  3                    | Ana <ana@example.com> wrote:~> 1 < 2 &  3
           <HEAD><META x><?xml y?><BODY><P>a<BR/>b<img src=">"><o:p>c</o:p><![endif]> | a~bc
+          Your <script> in the <head> fails. Refund me.                    | Your in the fails. Refund me.
+          10<sup>3</sup> on the 1<sup>st</sup>                             | 10^3 on the 1st
           <p>unclosed <i                                                   | unclosed
           <p>Hello,<?xml:namespace prefix = o ns = "urn:x" /></p><p>Refund | Hello,~~Refund
           <p>order 12</br>34</p>56</p>78                                   | order 12~34~~56~~78
@@ -175,6 +177,7 @@ class TextFunctionsTest {
             "-------- Välitetty viesti --------~From: Ana~Date: 5 Jan~Subject: Card~~Hei",
             "> Välitetty viesti alkaa:~>~> Lähettäjä: Ana <ana@example.com>~> Aihe: Kortti~>~> Hei",
             "Forwarded message:~~> Hello",
+            "-----Original Message-----~From: Ana~Sent: 5 May~To: a;~ b;~ c;~Cc: d~~Subject: FW: Pump~~Hi",
             "> Von: Ana <ana@example.com>~> Betreff: Paket~>~> Hallo",
             "Da: Ana~Inviato: 5 gennaio~Oggetto: I: Carta~~Ciao",
             "From: Ana~Sent: 5 January~Subject: FW: Card~~Hello");
