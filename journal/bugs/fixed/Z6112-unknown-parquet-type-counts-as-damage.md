@@ -6,3 +6,5 @@ Test: `QuarantineTest.aParquetColumnOfAnUnknownLogicalTypeIsNoDamage`
 One column, which the statement did not read, had a logical type from a later version of the format. The load quarantined the file and committed without its rows.
 
 Trino's converter fails on such a type, and any failure counted as damage. A footer that it refuses is now read once more without those types and their columns' bounds. Sound footers pay nothing for that.
+
+That alone did not pass the tester's script: the column was then `bytea` beside another file's `text`, which failed the load. Such a column now yields to the other files' type, and fails only a statement that reads it.

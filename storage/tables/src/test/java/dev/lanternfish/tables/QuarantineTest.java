@@ -1,5 +1,6 @@
 package dev.lanternfish.tables;
 
+import dev.lanternfish.plan.Scan;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
@@ -408,6 +409,12 @@ class QuarantineTest {
         .extracting(Column::type)
         .containsExactly(SqlType.BIGINT, SqlType.BYTEA);
     assertThat(node.read(source)).extracting(List::getFirst).containsExactly(1L);
+
+    arrive("b", file("parquet", "plain", 2, 1));
+    ScanSource.Files both = choose(node, "parquet", drop, LoadRecord.EMPTY).source();
+    assertThat(node.read(new Scan(both, List.of(0), null)))
+        .containsExactlyInAnyOrder(List.of(1L), List.of(2L));
+    assertFails(() -> node.read(both), SqlState.DATATYPE_MISMATCH, "unknown logical type");
   }
 
   @Test

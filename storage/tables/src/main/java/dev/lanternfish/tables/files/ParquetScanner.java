@@ -82,11 +82,14 @@ public final class ParquetScanner implements Scanner {
   private enum Shown {
     NOTHING,
     ONLY_A_LIST,
+    /** Its logical type is unknown. Only a scan that reads the column fails if it does not fit. */
+    ONLY_HOW_IT_IS_STORED,
     TYPE;
 
     /** Whether such values may as well be of another file's type. */
     boolean fits(SqlType type) {
       return this == NOTHING
+          || this == ONLY_HOW_IT_IS_STORED
           || (this == ONLY_A_LIST && (type.kind() == Kind.ARRAY || type.kind() == Kind.JSONB));
     }
   }
@@ -117,6 +120,9 @@ public final class ParquetScanner implements Scanner {
     ColumnIO column = requireNonNull(footer.byName(name));
     if (footer.isAllNull(column)) {
       return Shown.NOTHING;
+    }
+    if (footer.ofUnknownType().contains(name)) {
+      return Shown.ONLY_HOW_IT_IS_STORED;
     }
     return footer.hasUntypedElements(column) ? Shown.ONLY_A_LIST : Shown.TYPE;
   }
@@ -218,6 +224,7 @@ public final class ParquetScanner implements Scanner {
   public PageSource open(Scan scan, Split split) {
     TableSchema schema = schema(scan);
     List<FileColumn> columns = locate(schema, split.file());
+    scan.columns().forEach(i -> requireOwnType(columns.get(i), split.file()));
     Map<Integer, Channel.Constant> constants =
         PathColumns.values(scan, split.file(), i -> columns.get(i).stored() == null);
     List<Channel> channels = new ArrayList<>(Channel.of(scan, columns));
@@ -231,6 +238,19 @@ public final class ParquetScanner implements Scanner {
     List<RowSelection> rows =
         parquet.select(scan, split, schema.iceberg(), columns, filter, channels);
     return parquet.read(split.file(), rows, channels, loss);
+  }
+
+  /** The values of an unknown logical type must not pass for another file's texts or numbers. */
+  private void requireOwnType(FileColumn read, ScanSource.File file) {
+    Footer footer = parquet.footer(file);
+    String name = read.field().name();
+    if (footer.ofUnknownType().contains(name)
+        && !footer.sqlColumns().contains(new Column(name, read.type()))) {
+      throw new SqlException(
+          SqlState.DATATYPE_MISMATCH,
+          "column \"%s\" has an unknown logical type in \"%s\", but is %s in other files"
+              .formatted(name, file.uri(), read.type()));
+    }
   }
 
   @Override

@@ -30,7 +30,8 @@ public record Footer(
     Optional<String> createdBy,
     Optional<Checksums> checksums,
     Origin origin,
-    Set<Integer> intervals) {
+    Set<Integer> intervals,
+    Set<String> ofUnknownType) {
   /** A note in our footers: the positions of the columns whose bytes are intervals. */
   static final String INTERVALS = "lanternfish.intervals";
 
@@ -58,12 +59,13 @@ public record Footer(
                     ? metadata.getFileMetaData().getKeyValueMetaData().getOrDefault(INTERVALS, "")
                     : "")
             .map(Integer::valueOf)
-            .collect(Collectors.toSet()));
+            .collect(Collectors.toSet()),
+        checksums.isPresent() ? Set.of() : UnknownTypes.columnsIn(metadata));
   }
 
   Footer with(Loss loss) {
     return new Footer(
-        schema, columns, rowGroups, createdBy, checksums, origin.with(loss), intervals);
+        schema, columns, rowGroups, createdBy, checksums, origin.with(loss), intervals, ofUnknownType);
   }
 
   /** The columns in their own types. Nested ones are jsonb, as is one that cannot be read. */

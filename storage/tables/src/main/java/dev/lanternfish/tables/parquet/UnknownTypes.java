@@ -1,5 +1,12 @@
 package dev.lanternfish.tables.parquet;
 
+import org.apache.parquet.format.KeyValue;
+import org.apache.parquet.column.ColumnDescriptor;
+import java.util.stream.IntStream;
+import java.util.stream.Collectors;
+import java.util.Set;
+import com.google.common.base.Splitter;
+import com.google.common.base.Joiner;
 import io.trino.parquet.ParquetDataSourceId;
 import io.trino.parquet.ParquetMetadataConverter;
 import io.trino.parquet.metadata.ParquetMetadata;
@@ -13,7 +20,20 @@ import org.apache.parquet.format.Util;
 
 /** Parquet tells a reader to ignore a logical type that it does not know, and Trino's fails. */
 final class UnknownTypes {
+  /** A note in the footer as it is read: the positions of the leaves that had such a type. */
+  private static final String NOTE = "lanternfish.unknown-types";
+
   private UnknownTypes() {}
+
+  /** The columns from which {@link #leftOutOf} has taken a type, at any depth. */
+  static Set<String> columnsIn(ParquetMetadata metadata) {
+    List<ColumnDescriptor> leaves = metadata.getFileMetaData().getSchema().getColumns();
+    return Splitter.on(',')
+        .omitEmptyStrings()
+        .splitToStream(metadata.getFileMetaData().getKeyValueMetaData().getOrDefault(NOTE, ""))
+        .map(leaf -> leaves.get(Integer.parseInt(leaf)).getPath()[0])
+        .collect(Collectors.toSet());
+  }
 
   /**
    * A footer without such types, or empty if it has none. Their columns lose their bounds, which
@@ -27,11 +47,10 @@ final class UnknownTypes {
     }
     List<SchemaElement> leaves =
         metadata.getSchema().stream().filter(SchemaElement::isSetType).toList();
-    for (int i = 0; i < leaves.size(); i++) {
-      if (isUnknown(leaves.get(i))) {
-        FalseBounds.removeFrom(metadata, i);
-      }
-    }
+    List<Integer> unknown =
+        IntStream.range(0, leaves.size()).filter(i -> isUnknown(leaves.get(i))).boxed().toList();
+    unknown.forEach(leaf -> FalseBounds.removeFrom(metadata, leaf));
+    metadata.addToKey_value_metadata(new KeyValue(NOTE).setValue(Joiner.on(',').join(unknown)));
     metadata.getSchema().stream()
         .filter(UnknownTypes::isUnknown)
         .forEach(SchemaElement::unsetLogicalType);
