@@ -1,6 +1,5 @@
 package dev.lanternfish.tables;
 
-import dev.lanternfish.plan.Scan;
 import static dev.lanternfish.tables.Warehouse.T;
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static dev.lanternfish.tables.Warehouse.column;
@@ -18,6 +17,7 @@ import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.plan.Scan;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.StoreException;

@@ -141,16 +141,18 @@ final class CallBinder {
     return term;
   }
 
+  /** {@code coalesce(v, '')} gives the same whether or not an empty string is NULL. */
+  private static Term coalesce(List<Term> values) {
+    return Terms.coalesce(
+        values.size() == 2 && values.getLast().equals(Terms.text(""))
+            ? values
+            : values.stream().map(Typing::withClearNulls).toList());
+  }
+
   private Term plain(String name, List<Expression> written) {
     if (name.equals("coalesce") && !written.isEmpty()) {
       return generators()
-          .forbidIn(
-              "COALESCE",
-              () ->
-                  Terms.coalesce(
-                      typing.unify("COALESCE", scope.bindAll(written)).stream()
-                          .map(Typing::withClearNulls)
-                          .toList()));
+          .forbidIn("COALESCE", () -> coalesce(typing.unify("COALESCE", scope.bindAll(written))));
     }
     if (name.equals("merge_action") && written.isEmpty()) {
       if (!scope.isColumn(Returning.ACTION)) {

@@ -173,8 +173,10 @@ final class CastBinder {
   }
 
   private Term explicit(Term term, SqlType type) {
-    // An enum is bound as text, so only this cast shows that it is to be ordered as one.
-    return term.type().equals(type) && scope.findings().mayBeEnum(term)
+    // An enum, and a file's column without values, are bound as text. So only this cast shows that
+    // they are to be treated as text.
+    return term.type().equals(type)
+            && (scope.findings().mayBeEnum(term) || Typing.hasNoValues(term))
         ? new Term.Special(Expr.Form.CAST, List.of(term), type)
         : typing.cast(term, type, CastContext.EXPLICIT);
   }

@@ -89,7 +89,7 @@ final class Typing {
     if (Variable.hintOf(term) == Variable.Hint.EMPTY_STRINGS) {
       throw new SqlException(
           SqlState.INDETERMINATE_DATATYPE,
-          "column \"%1$s\" has only empty strings, which are NULL unless it is text: give it its type by a cast, such as %1$s::date, or give text_columns => '%1$s'"
+          "column \"%1$s\" has only empty strings, which are NULL unless it is text: cast it to its type, such as date or text, or give text_columns => '%1$s'"
               .formatted(term));
     }
     return term;

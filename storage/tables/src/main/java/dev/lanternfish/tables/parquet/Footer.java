@@ -65,7 +65,14 @@ public record Footer(
 
   Footer with(Loss loss) {
     return new Footer(
-        schema, columns, rowGroups, createdBy, checksums, origin.with(loss), intervals, ofUnknownType);
+        schema,
+        columns,
+        rowGroups,
+        createdBy,
+        checksums,
+        origin.with(loss),
+        intervals,
+        ofUnknownType);
   }
 
   /** The columns in their own types. Nested ones are jsonb, as is one that cannot be read. */

@@ -1,12 +1,7 @@
 package dev.lanternfish.tables.parquet;
 
-import org.apache.parquet.format.KeyValue;
-import org.apache.parquet.column.ColumnDescriptor;
-import java.util.stream.IntStream;
-import java.util.stream.Collectors;
-import java.util.Set;
-import com.google.common.base.Splitter;
 import com.google.common.base.Joiner;
+import com.google.common.base.Splitter;
 import io.trino.parquet.ParquetDataSourceId;
 import io.trino.parquet.ParquetMetadataConverter;
 import io.trino.parquet.metadata.ParquetMetadata;
@@ -14,7 +9,12 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.apache.parquet.column.ColumnDescriptor;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
 

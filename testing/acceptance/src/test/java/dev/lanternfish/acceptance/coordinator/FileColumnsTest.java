@@ -496,6 +496,10 @@ class FileColumnsTest {
           5                      | sum(v) OVER (PARTITION BY id)
           true                   | NOT v
           'words'                | upper(v)
+          'words'                | v::text IS NULL
+          'words'                | count(v::text) OVER (PARTITION BY id)
+          'words'                | (SELECT w IS NULL FROM (SELECT v::text AS w) s)
+          'words'                | coalesce(v, '')
           'words'                | length(v)
           'words'                | v = ''
           'words'                | v

@@ -219,12 +219,17 @@ class PipelineFilesTest {
       Files.createDirectory(drop.resolve("day=2027-01-0" + day));
       arrive("day=2027-01-0" + day + "/a", "{\"id\": " + day + "}");
     }
+    sql.run("CREATE SCHEMA trial");
+    sql.run(
+        "CREATE TABLE trial.t AS SELECT id FROM read_json('%s/**', only_new => true)"
+            .formatted(drop));
     for (String loaded : List.of("1", "1", "1 3", "1 3")) {
       sql.run(
           "INSERT INTO t SELECT id FROM read_json('%s/**', only_new => true) %s AND id <> 2"
               .formatted(drop, where));
       assertThat(ids()).isEqualTo(loaded);
     }
+    sql.run("DROP SCHEMA trial CASCADE");
   }
 
   @Test
