@@ -63,7 +63,7 @@ class LargeEditsTest {
           try (var storage = new Storage(store, S3Settings.NONE)) {
             var tables = new Tables(storage, log);
             for (int i = 0; i < count; i++) {
-              addTableWithViewAndJob(tables, log, i);
+              addTableWithViewAndJob(tables, i);
             }
             try (var drop = new SqlTransaction(tables.begin(), storage)) {
               long work =
@@ -79,7 +79,7 @@ class LargeEditsTest {
         });
   }
 
-  private static void addTableWithViewAndJob(Tables tables, Catalog log, int number) {
+  private static void addTableWithViewAndJob(Tables tables, int number) {
     var table = relation(2 * number, "s", new RelationEntry.Stored(null));
     var view = relation(2 * number + 1, "views", reading(List.of(table.qualifiedName())));
     Edit add =
