@@ -1,5 +1,6 @@
 package dev.lanternfish.engine.ddl;
 
+import java.util.Objects;
 import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
@@ -190,7 +191,10 @@ public final class RelationCommands {
             firstAccess(name.schema(), body),
             body,
             Map.of());
-    CatalogView granted = scope.caller().definitions();
+    // The edit is kept until the commit, and must not keep a whole version of the catalog.
+    CatalogView definitions = scope.caller().definitions();
+    Map<String, Long> granted =
+        Maps.toMap(entry.access().grants().keySet(), role -> RoleEntry.idOf(definitions, role));
     scope.change(
         catalog ->
             add(catalog, entry.withAccess(withoutDropped(entry.access(), granted, catalog))));
@@ -198,10 +202,10 @@ public final class RelationCommands {
   }
 
   /** No grant may outlive its role, or the next role of that name would have it. */
-  private static Access withoutDropped(Access access, CatalogView granted, CatalogView now) {
+  private static Access withoutDropped(Access access, Map<String, Long> granted, CatalogView now) {
     Access left = access;
     for (String role : access.grants().keySet()) {
-      if (RoleEntry.idOf(granted, role) != RoleEntry.idOf(now, role)) {
+      if (!Objects.equals(granted.get(role), RoleEntry.idOf(now, role))) {
         left = left.revoke(role, access.of(role));
       }
     }
