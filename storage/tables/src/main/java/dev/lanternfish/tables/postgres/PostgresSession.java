@@ -23,6 +23,8 @@ import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.net.ssl.SSLHandshakeException;
 import org.jspecify.annotations.Nullable;
 import org.postgresql.Driver;
@@ -56,20 +58,8 @@ final class PostgresSession implements AutoCloseable {
       SET LOCAL max_parallel_workers_per_gather = 0; SET LOCAL jit = off;
       SET LOCAL synchronize_seqscans = off""";
 
-  /**
-   * The driver's login overrides the date style of the user and the database, in which views and
-   * row policies are meant to run. This restores its order. The driver needs the output to be ISO.
-   */
-  private static final String DATE_ORDER =
-      """
-      SELECT set_config('datestyle', CASE WHEN style ~* 'ymd' THEN 'YMD'
-          WHEN style ~* 'mdy|us|noneuro' THEN 'MDY' WHEN style ~* 'dmy|euro|german' THEN 'DMY'
-          ELSE 'ISO' END, true)
-      FROM (SELECT style FROM pg_db_role_setting, unnest(setconfig) style
-            WHERE style ILIKE 'datestyle=%'
-              AND setrole IN (0, (SELECT oid FROM pg_roles WHERE rolname = session_user))
-              AND setdatabase IN (0, (SELECT oid FROM pg_database WHERE datname = current_database()))
-            ORDER BY setrole DESC, setdatabase DESC LIMIT 1) strongest""";
+  /** The driver refuses a date style such as "German, DMY", and only its error shows the order. */
+  private static final Pattern REFUSED_DATE_STYLE = Pattern.compile("DateStyle.*(DMY|MDY|YMD)");
 
   interface RowReader<T> {
     T read(ResultSet row) throws SQLException;
@@ -118,7 +108,7 @@ final class PostgresSession implements AutoCloseable {
             : "BEGIN ISOLATION LEVEL REPEATABLE READ READ ONLY; SET TRANSACTION SNAPSHOT %s; SET LOCAL lock_timeout = '3s'"
                 .formatted(SqlText.literal(snapshot));
     try (Statement statement = opened.createStatement()) {
-      statement.execute(String.join("; ", begin, SETTINGS, DATE_ORDER));
+      statement.execute(begin + "; " + SETTINGS);
     }
     // A query that finds few rows may rightly be silent for long.
     opened.setNetworkTimeout(Runnable::run, 0);
@@ -218,6 +208,19 @@ final class PostgresSession implements AutoCloseable {
                 uri.getHost(),
                 uri.getPort() < 0 ? 5432 : uri.getPort(),
                 URLEncoder.encode(uri.getPath().substring(1), UTF_8));
+    try {
+      return open(url, options);
+    } catch (SQLException e) {
+      Matcher order = REFUSED_DATE_STYLE.matcher(String.valueOf(e.getMessage()));
+      if (!order.find()) {
+        throw e;
+      }
+      PGProperty.OPTIONS.set(options, "-c DateStyle=ISO," + order.group(1));
+      return open(url, options);
+    }
+  }
+
+  private static BaseConnection open(String url, Properties options) throws SQLException {
     return requireNonNull(new Driver().connect(url, options)).unwrap(BaseConnection.class);
   }
 

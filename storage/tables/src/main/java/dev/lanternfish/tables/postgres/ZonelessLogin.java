@@ -9,16 +9,17 @@ import java.nio.ByteBuffer;
 import java.util.regex.Pattern;
 
 /**
- * Takes the time zone out of the driver's login. The driver always sends the JVM's, and the server
- * then has no way back to its own, in which its views and row policies are meant to run.
+ * Takes the time zone and the date style out of the driver's login. The driver always sends them,
+ * and the server then has no way back to its own, in which its views and row policies are meant to
+ * run.
  */
 final class ZonelessLogin extends FilterOutputStream {
   private static final int HEADER_BYTES = 8;
   private static final int MAJOR_VERSION = 3;
 
-  /** Any pairs of a name and a value, and then the zone's. */
-  private static final Pattern ZONE =
-      Pattern.compile("^((?:[^\0]+\0[^\0]*\0)*?)TimeZone\0[^\0]*\0");
+  /** Any pairs of a name and a value, and then one to leave out. */
+  private static final Pattern UNWANTED =
+      Pattern.compile("\\G((?:[^\0]+\0[^\0]*\0)*?)(?:TimeZone|DateStyle)\0[^\0]*\0");
 
   private boolean loggedIn;
 
@@ -39,7 +40,7 @@ final class ZonelessLogin extends FilterOutputStream {
     }
     loggedIn = true;
     String settings = new String(bytes, offset + HEADER_BYTES, length - HEADER_BYTES, ISO_8859_1);
-    byte[] kept = ZONE.matcher(settings).replaceFirst("$1").getBytes(ISO_8859_1);
+    byte[] kept = UNWANTED.matcher(settings).replaceAll("$1").getBytes(ISO_8859_1);
     int size = HEADER_BYTES + kept.length;
     out.write(
         ByteBuffer.allocate(size)

@@ -678,6 +678,25 @@ class PostgresCatalogTest {
     }
   }
 
+  @Test
+  void aUserNeedsNoRightToTheServersSettings() throws Exception {
+    server.run(
+        """
+        CREATE USER modest PASSWORD '%s';
+        CREATE TABLE allotted AS SELECT 7 AS n;
+        GRANT SELECT ON allotted TO modest;
+        REVOKE SELECT ON pg_db_role_setting FROM PUBLIC"""
+            .formatted(PASSWORD));
+    try {
+      admin.run(catalogSql("modest", uri("modest"), "OPS_PASSWORD"));
+
+      assertThat(admin.number("TABLE modest.public.allotted")).isEqualTo(7);
+    } finally {
+      server.run("GRANT SELECT ON pg_db_role_setting TO PUBLIC");
+      admin.run("DROP CATALOG IF EXISTS modest");
+    }
+  }
+
   private static void reloadServer() throws SQLException {
     String loaded = CatalogChecks.rows(server, "SELECT pg_conf_load_time()");
     server.run("SELECT pg_reload_conf()");
