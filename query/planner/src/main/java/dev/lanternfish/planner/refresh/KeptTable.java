@@ -133,19 +133,17 @@ public final class KeptTable {
   }
 
   /** As {@link Terms#orNull}, and also for the arguments of its calls, which are computed apart. */
-  static Term orNull(Term term) {
+  private static Term orNull(Term term) {
     Term inside =
         Terms.rewrite(
-            term,
-            part ->
-                part instanceof Term.ModelAnswer call
-                    ? call.withArguments(
-                        Streams.mapWithIndex(
-                                call.arguments().stream(),
-                                (each, i) -> i == 0 ? Terms.orNull(each) : each)
-                            .toList())
-                    : part);
+            term, part -> part instanceof Term.ModelAnswer call ? withTextOrNull(call) : part);
     return inside instanceof Term.ModelAnswer ? inside : Terms.orNull(inside);
+  }
+
+  private static Term withTextOrNull(Term.ModelAnswer call) {
+    List<Term> arguments = new ArrayList<>(call.arguments());
+    arguments.set(0, Terms.orNull(arguments.getFirst()));
+    return call.withArguments(arguments);
   }
 
   /** Adds the rows of a query that yields digests and answers. */
