@@ -34,3 +34,5 @@ Writing them into the answer store would have spared later refreshes a join, but
 - A call under `trim()`, or one that a condition uses, cannot be read back from the rows. A new join below it can only be refused.
 - A refresh notices that all of a namespace's files are gone. If only some are, together with every manifest, nothing names them any more. That is also how an administrator gives them up.
 - A view of 0.6.0 has no record until its first refresh or replacement. A plain view below it that was replaced before then is not seen.
+- Only the first 200 rows of a `VALUES` list are recorded.
+- A view of 0.4.0 that 0.5.0 never refreshed passes the check if 0.5.0 could have keyed its call, as in a subquery, though no answer is stored there.
