@@ -11,3 +11,4 @@ Adding a column before `trim(ai_complete(...))` bought all its answers again. Dr
 
 **What it cost.** A view with random calls is planned once more, as far as its keys. A new join used to replace the answers, and now needs `KEEP ANSWERS` or `model_cache = 'off'`.
 A call that 0.6.0 keyed by a `LIMIT 1` subquery's row keeps that key, so dropping that subquery is refused too.
+Rarer forms are still open, as [Z6988](../Z6988-replacements-that-pass-the-guard.md).

@@ -11,3 +11,5 @@ With labels from a table, 60 rows took 120 requests, and 43 labels stood beside 
 Putting one term in the other's place would have needed its variables to be visible there, which aliases and functions' arguments rule out.
 
 **What it cost.** The subquery still runs once for each copy, and EXPLAIN counts both, as at temperature 0. A view of 0.6.0 that filters on such a confidence may get other rows, since it now tests the answer that it shows.
+
+Above DISTINCT, a union or a WITH query that is read twice, the test still buys its own answer: [Z6986](../Z6986-confidence-of-a-second-answer.md).

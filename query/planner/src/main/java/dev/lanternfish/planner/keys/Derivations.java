@@ -7,6 +7,7 @@ import com.google.common.collect.Sets;
 import com.google.common.hash.Hashing;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.expr.Expr;
+import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.plan.logical.Query;
 import dev.lanternfish.plan.logical.Rel;
@@ -43,6 +44,9 @@ public final class Derivations {
       return position < 0 ? String.valueOf(position) : source.columns().get(position).name();
     }
   }
+
+  private static final Set<SqlType> LABELS =
+      Set.of(SqlType.TEXT, SqlType.SMALLINT, SqlType.INTEGER, SqlType.BIGINT);
 
   private final ColumnLineage lineage;
   private final Map<Variable, Input> inputs = new HashMap<>();
@@ -146,23 +150,29 @@ public final class Derivations {
     return hash(Stream.concat(sources, conditionsIn(rel).map(this::of)).sorted().toList());
   }
 
-  /** Hashes of the conditions that join some scans to others. */
+  /** Hashes of the conditions that join some scans to others, or fix one of their values. */
   List<String> joinsOf(List<Rel.Scan> scans) {
     return nodes.stream()
         .filter(node -> node instanceof Rel.Filter || node instanceof Rel.Join)
         .flatMap(node -> Rels.terms(node).stream())
         .flatMap(condition -> Logic.conjuncts(condition).stream())
-        .filter(
-            condition ->
-                inputsOf(List.of(condition)).stream()
-                        .map(input -> scans.contains(input.scan))
-                        .distinct()
-                        .count()
-                    == 2)
+        .filter(condition -> setsApart(condition, scans))
         .map(this::of)
         .distinct()
         .sorted()
         .toList();
+  }
+
+  /** A constant of any other type may be the clock's, and so differ in the next refresh. */
+  private boolean setsApart(Term condition, List<Rel.Scan> scans) {
+    List<Boolean> sides =
+        inputsOf(List.of(condition)).stream().map(input -> scans.contains(input.scan)).toList();
+    boolean fixesValue =
+        condition instanceof Term.Call call
+            && call.function().equals("=")
+            && call.arguments().stream()
+                .anyMatch(each -> each instanceof Term.Literal && LABELS.contains(each.type()));
+    return sides.contains(true) && (sides.contains(false) || fixesValue);
   }
 
   static String nameOf(Rel.Scan scan) {

@@ -243,6 +243,18 @@ public record KeyLayouts(Map<Integer, List<List<KeyPart>>> byCall) {
                 .toList();
         return Optional.of(new KeyPart(Collections.nCopies(rows.size(), ""), rows, dependent));
       }
+      if (node instanceof Rel.Generate generate
+          && value.equals(generate.ordinal())
+          && Rels.terms(generate).size() == 1
+          && Rels.terms(generate).getFirst() instanceof Term.Literal(SqlType type, List<?> elements)
+          && type.equals(SqlType.arrayOf(SqlType.TEXT))) {
+        List<String> rows =
+            elements.stream()
+                .limit(MOST_LISTED_ROWS)
+                .map(element -> Derivations.hash(List.of(String.valueOf(element))))
+                .toList();
+        return Optional.of(new KeyPart(Collections.nCopies(rows.size(), ""), rows, dependent));
+      }
       if (node instanceof Rel.Expand expand && expand.setIndex().equals(value)) {
         List<String> sets =
             expand.sets().stream()

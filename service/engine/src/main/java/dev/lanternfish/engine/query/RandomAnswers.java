@@ -183,7 +183,9 @@ final class RandomAnswers {
     String reason = requireNonNull(lost.get(call.occurrence()));
     if (questions.draws().hasOtherArguments(call.occurrence())) {
       throw refusal(
-          call, reason, "change its texts first, with nothing else, and its rows in a second step");
+          call,
+          reason,
+          "change its texts and its rows in two replacements, and refresh the one of its rows with KEEP ANSWERS");
     }
     if (columnOf(call).isEmpty()
         || shown().decides(call)

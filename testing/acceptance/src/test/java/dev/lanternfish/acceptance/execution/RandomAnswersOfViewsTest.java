@@ -325,6 +325,7 @@ class RandomAnswersOfViewsTest {
           n.a, n.b, @ AS x FROM notes n JOIN replies s ON s.id = n.id JOIN replies r ON r.id = 7 - n.id ; n.a, n.b, @ AS x FROM notes n JOIN replies r ON r.id = 7 - n.id JOIN replies s ON s.id = n.id
           a, 1 AS b, @ AS x FROM notes UNION ALL SELECT a, 2, @ FROM notes ; a, 2 AS b, @ AS x FROM notes UNION ALL SELECT a, 1, @ FROM notes
           a, b, @ AS x FROM (TABLE notes UNION ALL SELECT * FROM notes WHERE id < 3) u GROUP BY 1, 2 ; a, b, @ AS x FROM (SELECT * FROM notes WHERE id < 3 UNION ALL TABLE notes) u GROUP BY 1, 2
+          n.a, n.b, @ AS x FROM notes n JOIN notes s ON s.b = n.b AND s.a = 0 JOIN notes r ON r.b = n.b AND r.a = 1 ; n.a, n.b, @ AS x FROM notes n JOIN notes r ON r.b = n.b AND r.a = 1 JOIN notes s ON s.b = n.b AND s.a = 0
           a, b, @ AS x FROM notes                                  ; a, b, @ AS x, top FROM notes, (SELECT id AS top FROM replies ORDER BY 1 LIMIT 1) r
           """)
   void rowsKeepTheirAnswersWhenTheirKeysAreWrittenOtherwise(String first, String second)
@@ -361,6 +362,7 @@ class RandomAnswersOfViewsTest {
           @ AS x FROM (SELECT body FROM notes WHERE id < 3 UNION ALL SELECT body FROM notes WHERE id > 3) n ; @ AS x FROM (SELECT body FROM notes WHERE id >= 4 UNION ALL SELECT body FROM notes WHERE id <= 2) n
           @ AS x FROM (VALUES ('de'), ('fr')) n (body) ; @ AS x FROM (VALUES ('ar'), ('de'), ('fr')) n (body)
           id, @ AS x FROM notes n ; id, @ AS x FROM (SELECT id, coalesce(o.body, r.body) AS body FROM notes o LEFT JOIN replies r USING (id)) n
+          @ AS x FROM unnest(ARRAY['de', 'fr']) n (body) ; @ AS x FROM unnest(ARRAY['ar', 'de', 'fr']) n (body)
           id, @ AS x, @ AS y FROM notes n            ; id, @ AS z FROM notes n
           id, x FROM (SELECT id, @ AS x FROM notes n) s WHERE x > '' ; id, x FROM (SELECT id, @ AS x FROM notes n JOIN replies USING (id)) s WHERE x > ''
           @ AS x FROM notes n                        ; @ AS x FROM notes n JOIN replies USING (id)
