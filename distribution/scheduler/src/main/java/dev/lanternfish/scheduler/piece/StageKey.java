@@ -16,6 +16,8 @@ import com.google.common.hash.Hashing;
 import com.google.common.primitives.Bytes;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.Model;
+import dev.lanternfish.expr.library.SearchFunctions;
+import dev.lanternfish.expr.search.Words;
 import dev.lanternfish.plan.Fragment;
 import dev.lanternfish.plan.ModelCall;
 import dev.lanternfish.plan.Scan;
@@ -49,7 +51,13 @@ public final class StageKey {
    * each change. A stage that calls one finds no earlier piece, so a view computes its rows again.
    */
   private static final Map<String, Integer> REVISIONS =
-      ImmutableMap.of("strip_html", 2, "strip_quoted", 2);
+      ImmutableMap.<String, Integer>builder()
+          .put("strip_html", 2)
+          .put("strip_quoted", 2)
+          .put(SearchFunctions.SEARCH, Words.VERSION)
+          .put(SearchFunctions.BM25, Words.VERSION)
+          .put(SearchFunctions.COUNTS, Words.VERSION)
+          .buildOrThrow();
 
   /** Leaves out what may change between runs without changing a row. */
   private static final ObjectMapper ESSENTIALS =
@@ -116,10 +124,12 @@ public final class StageKey {
         : key;
   }
 
-  /** Empty for most plans. A column of such a name counts too, which only costs its old pieces. */
+  /** Empty for most plans, so their keys stay as they were. */
   private static byte[] revisionsIn(byte[] plan) {
     Map<String, Integer> called =
-        Maps.filterKeys(REVISIONS, name -> Bytes.indexOf(plan, Json.write(name)) >= 0);
+        Maps.filterKeys(
+            REVISIONS,
+            name -> Bytes.indexOf(plan, ("\"function\":\"" + name + '"').getBytes(UTF_8)) >= 0);
     return called.isEmpty() ? new byte[0] : Json.write(called);
   }
 
