@@ -1,4 +1,4 @@
-# Z6101, Z6102, Z6412. `strip_quoted` drops marked forwards, and the writer's own lines
+# Z6101, Z6102, Z6412, Z6966. `strip_quoted` drops marked forwards, and the writer's own lines
 Status: fixed
 Found by: two independent testers (models), on other systems' faults and on views
 Test: `TextFunctionsTest.aMailKeepsItsOwnWordsAndItsForwards`, `whatIsInDoubtStays`
@@ -21,3 +21,5 @@ A mail with nothing left is returned whole.
 **A tester (a model) then found** that a forward was dropped if its subject came after the sixth line of its header (Z6966). The subject is now looked for at any distance, and the message stays if there is none.
 
 **Cost.** More tokens stay, such as an earlier message under "On 5 Jan, Ana wrote:" with no address and no `>`. The test had expected that one to go, but it cannot be told from a writer who cites a courier's note.
+
+**What is left.** A header that the writer pastes, with no word or colon that points at it, looks exactly like Outlook's earlier message. It is dropped with all below it, the writer's closing lines included.
