@@ -3,6 +3,7 @@ package dev.lanternfish.engine.job;
 import static java.util.Objects.requireNonNull;
 
 import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.core.SqlException;
 import dev.lanternfish.core.SqlState;
 import java.util.HashMap;
@@ -28,6 +29,9 @@ final class AwaitedRun {
 
   private final Set<String> ended = new HashSet<>();
 
+  /** A run above that was seen to fail, which a later one may since have replaced. */
+  private Optional<JobEntry> failed = Optional.empty();
+
   AwaitedRun(String name) {
     this.name = name;
   }
@@ -47,7 +51,7 @@ final class AwaitedRun {
       }
       return false;
     }
-    pipeline.upperFirst(List.of(name)).forEach(step -> advance(pipeline, step));
+    pipeline.upperFirst(List.of(name)).forEach(step -> advance(catalog, pipeline, step));
     if (!chosen.containsKey(name)) {
       return true;
     }
@@ -61,11 +65,12 @@ final class AwaitedRun {
     earlier.clear();
     chosen.clear();
     ended.clear();
+    failed = Optional.empty();
     return true;
   }
 
-  private void advance(Pipeline pipeline, String step) {
-    if (!ended.containsAll(pipeline.step(step).follows())) {
+  private void advance(CatalogView catalog, Pipeline pipeline, String step) {
+    if (ended.contains(step) || !ended.containsAll(pipeline.step(step).follows())) {
       return;
     }
     Optional<String> latest = pipeline.latestRun(step).map(JobEntry::queryId);
@@ -77,12 +82,20 @@ final class AwaitedRun {
     }
     if (!chosen.computeIfAbsent(step, _ -> latest).equals(latest) || !pipeline.isRunning(step)) {
       ended.add(step);
+      if (failed.isEmpty() && !step.equals(name)) {
+        failed =
+            chosen
+                .getOrDefault(step, latest)
+                .flatMap(id -> catalog.get(Schedule.RUNS, Keyspace.path(step, id)))
+                .or(() -> pipeline.latestRun(step))
+                .filter(run -> run.failure() != null);
+      }
     }
   }
 
   /** A run that was started by hand below a failure can still be waited for. */
   private void refuseIfHeld(Pipeline pipeline) {
-    if (pipeline.stoppedAbove(name).orElse(null) instanceof JobEntry stopped
+    if (pipeline.stoppedAbove(name).or(() -> failed).orElse(null) instanceof JobEntry stopped
         && (pipeline.hasCommitsToFollow(name)
             || pipeline
                 .latestRun(name)

@@ -67,7 +67,7 @@ public final class Schedules {
 
   /** By name, since when each try has failed while the cluster's own store was sound. */
   private final Map<String, Instant> failingSince =
-      CacheBuilder.newBuilder().expireAfterWrite(PATIENCE).<String, Instant>build().asMap();
+      CacheBuilder.newBuilder().maximumSize(10_000).<String, Instant>build().asMap();
 
   private long polledVersion;
   private long polledNanos = System.nanoTime();
@@ -140,7 +140,10 @@ public final class Schedules {
       Instant now = clock.instant();
       if (pipeline.isDue(schedule, now)) {
         turns.add(inTurn(schedule, () -> start(schedule.name(), clock)));
-      } else if (schedule.corrected(catalog, now).isPresent()) {
+        continue;
+      }
+      failingSince.remove(schedule.name());
+      if (schedule.corrected(catalog, now).isPresent()) {
         turns.add(inTurn(schedule, () -> correct(schedule, now)));
       }
     }

@@ -186,6 +186,19 @@ class PipelineOrderTest {
   }
 
   @Test
+  void aWaitFailsThoughTheFailedRunAboveWasReplacedBeforeItLooked() {
+    node.run("SUBMIT JOB sum AFTER load" + WORK);
+    node.run("RUN JOB sum");
+    commit("sum");
+    node.tick(now);
+    var awaited = new AwaitedRun("sum");
+    assertThat(awaited.isToCome(catalog())).isTrue();
+    node.change("load", run -> run.stoppedBy(new SqlException(SqlState.DIVISION_BY_ZERO, "")));
+    node.run("RUN JOB load");
+    assertThatThrownBy(() -> awaited.isToCome(catalog())).hasMessageContaining("has failed");
+  }
+
+  @Test
   void aWaitOutlastsARunThatBeganBeforeTheLatestCommitAboveButNoLaterTick() {
     node.run("SUBMIT JOB sum AFTER load" + WORK);
     node.tick(now);

@@ -185,6 +185,16 @@ class SchedulesTest {
   }
 
   @Test
+  void aPauseForgetsTheTriesBeforeIt() {
+    store.list("tables/").forEach(file -> silent.add(file.key()));
+    assertThatThrownBy(() -> second.tick(night(1))).hasMessageContaining("no answer");
+    first.run("CANCEL JOB nightly");
+    second.tick(night(2));
+    first.run("RESUME JOB nightly");
+    assertThatThrownBy(() -> second.tick(night(3))).hasMessageContaining("no answer");
+  }
+
+  @Test
   void anOutageOfTheStoreFailsNoRun() {
     store.list("tables/").forEach(file -> silent.add(file.key()));
     for (int minute = 0; minute < 4; minute++) {
