@@ -57,3 +57,4 @@ version is now [measured against the last release](earlier-benchmarks.md).
 | Correctness in 0.5.0 | [two heads](two-heads.md), [candidates first](candidates-first.md), [files that count as loaded](files-that-count-as-loaded.md), [hidden rows](hidden-rows.md), [large steps](large-steps.md), [noise or a limit](noise-or-limit.md), [streamed lists](streamed-lists.md), [backups by proof](backups-by-proof.md), [later loads](later-loads.md), [commit turns](commit-turns.md), [closing a batch](closing-a-batch.md), [answers' expiry](answer-expiry.md), [second opinions](second-opinions.md), [outside tables](outside-identity.md), [kept identities](kept-identities.md), [jobs that stand still](standstills.md), [shapes under a LIMIT](limit-shapes.md), [the closing checks](closing-checks-of-0.5.0.md), and for 0.6.0 [the promises](promise-check-on-0.6.0.md), [the scripts](bug-scripts-on-0.6.0.md) and [the closing checks](closing-checks-of-0.6.0.md) |
 | Paying less | [changing a view](changing-a-view.md), [shorter texts](shorter-texts.md) |
 | Correctness in 0.6.0 | [columns by name](columns-by-name.md), [declared thoughts](declared-thoughts.md), [a proof of sight](proof-of-sight.md) |
+| Correctness in 0.7.0 | [the keys of random answers](keys-of-random-answers.md), [answers from their owner](answers-from-their-owner.md) |

@@ -55,6 +55,40 @@ earlier arrangement, and `DialectTest` has both compilers again. That took 24.4 
 All four are acceptance tests in `full-compiler.txt`, which lists those of speed, faults and memory. Such classes are a quarter of the summed times. They now take four cores each and run first, so eight at a time as before.
 Every other class takes two. That took **16 minutes 37 seconds** at f4751256, for 8,017 tests. The one earlier run took 21 minutes, with tests that hung until their time limits.
 
+## Eight cores
+
+On eight cores a run took 85 minutes of the 90 that are allowed, beside some other work. Its parts used 21,800 s of CPU, which is 45 minutes of all the cores. Each part had been given about twice the cores that it used.
+
+Each now gets its measured CPU time over its duration, at least 0.75 cores, and its peak of memory. A class that tests a rate or a deadline gets 1.5 times that, from two to four cores.
+Its margin no longer lies only in idle cores: its session has three times another's weight in the kernel's scheduler, so its peaks slow its neighbours instead. The weight's own effect was not measured.
+Parts start strictly in order. Letting small ones overtake would fill the last core, but would leave the largest to the end. That was not tried.
+
+The first run with this packing was split over two queues, of six cores and two, while other tests kept two or three cores busy. All 558 parts passed, in 59 minutes.
+
+Nothing was done to cut the CPU time of a part or of a node's start.
+
+## Compiling only what changed
+
+A run of one class cleaned and built everything, for 57 s of CPU. Maven's own incremental mode compiles a changed module whole, and then all that depend on it, so it was not tried.
+`IncrementalBuild` compiles the changed files, and compares their classes without code and private members. Only where those differ does it compile their users.
+
+| Before a test of a few milliseconds ends | Seconds |
+|---|--:|
+| Maven's clean build | 37 |
+| Nothing has changed | 2 |
+| A private method is added in `storage/store` | 3 |
+| That method becomes public | 4 |
+
+These are single runs. A user is found both in class files, which alone show an inferred type, and in sources, which alone show an import or a name that a new class shadows.
+`IncrementalBuildTest` compares the jars with a clean build after each of 40 seeded edits. A run of all the tests still builds from nothing, so CI does not depend on this.
+
+## Tests that had been eased
+
+- `JobEndingsTest` has its limit of 10 s back. The whole class took 8 s on the busy machine, so the two minutes hid nothing that could be found.
+- `JobAlarmsTest` repeated a wake-up until it worked. By reading, the single one could come while a cancelled run's thread still lived, and a new run waits for that. A real coordinator looks again every 300 ms, and the test's does not. The test now waits for that thread, and wakes it once.
+- Z2021's four tests accepted any failed assertion. They now fail on wrong rows, and excuse only what was bought and when.
+- `bench faults --defaults` leaves the result cache on and `share_answers` unset. The tests' clusters still run without that cache, since they repeat a query in order to run it.
+
 ## Cheaper JVMs
 
 These are seconds of CPU, from single runs on a busy machine.
