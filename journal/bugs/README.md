@@ -63,6 +63,31 @@ Of the earlier fixes, no tester names A1, A5, A6, C20, E1, E3, G1, G13, H17, J4,
 **Leads that are left, each seen once or only read:** a materialized view over Iceberg fails `REFRESH` with 42804 after an `int` becomes a `long`; `ai_translate` with a language for each row may not pack; a bare number for a text field is printed as `1E+3`; `char(n)` labels from several files are paid for again;
 a worker that keeps crashing may starve a job with a copied call; an unused `random()` in a union fails a raced job with 40001; `ProxyStore.refute` deletes proxies that a running job may need; a write whose quota changed every 2 s, with a bare 400 for a tenth of its texts, had not ended after 171 s.
 
+## Testers of 0.7.0
+
+Three independent testers (models) each tried a part of 0.6.0 for an hour. They found Z6900 to Z6902, Z6920, Z6921 and Z6940 to Z6943. Three others then tried the fixes for half an hour, on real clusters.
+
+| Fixes | What was found | Still open |
+|---|---|---|
+| Pipelines, loads, connectors and `strip_*` | Z6960 to Z6966, of which four came with the fixes | |
+| Views' answers, policies and queries | Z6980 to Z6989, all in views | Z6986 to Z6989 |
+| Backups, commits, calls and search | Z7000 to Z7002 | Z7000, Z7001 |
+
+No tester has tried the mends of Z6960 to Z6966 and Z7002. Nor has one run the fixes of Z5920, Z6000, Z6001, Z6005, Z6105, Z6112, Z6202, Z6204, Z6206, Z6260, Z6354, Z6450, Z6452, Z6558, Z6602 to Z6609, Z6940, Z6941 or Z5921.
+The tests of the views' fixes were not seen to fail first, though their finders' scripts were. The testers read the changed tests of their parts, except those of `strip_*` and the pipelines' unit tests, and found none looser without a reason.
+
+Leads that nobody has followed:
+
+- Setting `logprobs = true` on a model replaces its views' random answers, with no error. So does `REFRESH ... WITH NO DATA` of a view below.
+- The nightly recipe stores zoned times in a `timestamp`, so it may drop a newer change in autumn's repeated hour.
+- An empty S3 object that is named like a drop folder may make `only_new` load nothing.
+- `ALTER CATALOG` during a repeatable read may give a second PostgreSQL table another snapshot.
+- JDBC's `FETCH ALL` with a fetch size fails with 57014 if its cursor is closed first. `COPY FROM STDIN` takes text that starts like a zip file for one.
+- Workers that live under an hour never sweep expired answers, and one namespace's error ends the sweep for the rest.
+- Four scheduled starts that hang on a silent bucket may hold up all of that user's schedules.
+- One stalled probe of the store may cost a healthy follower its jobs. A backup's check of answers may spill them to the temporary folder.
+- `MERGE ... ON false` with a deadline sends no batches.
+
 ## Testers of 0.6.0
 
 Each group of fixes was tried by a helper (a model) who had not written it, on real clusters and beside 0.5.0. Every group but the exports had holes or regressions again, and so did the first mends of loads and replies.
@@ -71,7 +96,7 @@ Each group of fixes was tried by a helper (a model) who had not written it, on r
 |---|---|---|
 | Which files a load takes | `NOT IN` against a NULL, an aggregate's `FILTER`, odd folders (Z5250), tests against the session (Z5252), matches without a key (Z5470) | |
 | Columns by name | Empty Parquet files, renamed folders, names that end in a number, wrapped rows, padded ids, Z5251 | |
-| Replies | Cut embeddings, probes that spent budgets, a notice that broke a model, Z5270, Z5272, Z5201 | Z5271, Z5272, Z5201 |
+| Replies | Cut embeddings, probes that spent budgets, a notice that broke a model, Z5270, Z5272, Z5201 | |
 | Thoughts and sight | Fenced drafts (Z5263), two more markers, unbounded probes | |
 | Random answers | A partial first refresh lost a view's answers. A review found that views from before 0.4.0 lost theirs | |
 | Views and shared answers | Tables' sizes (Z5305), overflows in hidden rows (Z5306) | |
