@@ -1,7 +1,7 @@
 # Z1567. A scan of large files delays other statements' attachments
 Status: fixed
 Found by: a developer (a model), on building attachments
-Test: `ReadRoomTest.aSmallFileWaitsForOneLargeFileAndNotForAll`
+Test: `ReadBudgetTest.aSmallFileWaitsForOneLargeFileAndNotForAll`
 
 Readers waited for memory in one queue. Beside a scan of 24 MB files on three workers of 1 GB, a call on one small image took 1.9 to 2.2 s (three calls, on a busy machine).
 

@@ -190,13 +190,12 @@ final class ManifestWriter {
         && System.nanoTime() - usedAtNanos > IDLE.toNanos();
   }
 
-  /** Whether any worker has given it a change. */
+  /** Whether it has committed any worker's change. */
   boolean hasHadRound() {
     return hasHadRound;
   }
 
   private void write(List<Waiting> group) {
-    hasHadRound = true;
     boolean follows = isBusy();
     roundBeganNanos = System.nanoTime();
     long since = versions.lastSeen().map(Manifest::removals).orElse(Manifest.SINCE_UNKNOWN);
@@ -221,6 +220,8 @@ final class ManifestWriter {
     ManifestVersions.Committed committed =
         follows ? versions.commitOnLastSeen(changes) : versions.commit(changes);
     Manifest manifest = committed.manifest();
+    // Any sooner, a merge could start without this round's segments, and leave them alone for long.
+    hasHadRound = true;
     for (int i = 0; i < group.size(); i++) {
       Change change = Objects.requireNonNullElse(group.get(i).change(), pooled);
       boolean accepted = !committed.refused().contains(change);

@@ -224,7 +224,9 @@ public final class ParquetScanner implements Scanner {
   public PageSource open(Scan scan, Split split) {
     TableSchema schema = schema(scan);
     List<FileColumn> columns = locate(schema, split.file());
-    scan.columns().forEach(i -> requireOwnType(columns.get(i), split.file()));
+    scan.columns().stream()
+        .filter(i -> i >= 0)
+        .forEach(i -> requireOwnType(columns.get(i), split.file()));
     Map<Integer, Channel.Constant> constants =
         PathColumns.values(scan, split.file(), i -> columns.get(i).stored() == null);
     List<Channel> channels = new ArrayList<>(Channel.of(scan, columns));
