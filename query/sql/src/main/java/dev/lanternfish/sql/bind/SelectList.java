@@ -136,8 +136,16 @@ final class SelectList {
   private OptionalInt firstColumnWith(Term key, Scope place) {
     return IntStream.range(0, names.size())
         .filter(i -> terms.get(i) != null || written.get(i) instanceof Expression.ColumnName)
+        .filter(i -> !isOuterName(written.get(i)))
         .filter(i -> unnumbered(term(i, place)).equals(key))
         .findFirst();
+  }
+
+  /** A function's parameters are bound as their arguments, so two of them can look alike. */
+  private boolean isOuterName(@Nullable Expression column) {
+    return column instanceof Expression.ColumnName(List<String> parts)
+        && parts.size() == 1
+        && Source.find(scope.source().fields(), parts.getFirst()).isEmpty();
   }
 
   /** Two columns with one expression are two keys, of which a grouping set may have just one. */
