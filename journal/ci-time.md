@@ -87,6 +87,7 @@ These are single runs. A user is found both in class files, which alone show an 
 - `JobEndingsTest` has its limit of 10 s back. The whole class took 8 s on the busy machine, so the two minutes hid nothing that could be found.
 - `JobAlarmsTest` repeated a wake-up until it worked. By reading, the single one could come while a cancelled run's thread still lived, and a new run waits for that. A real coordinator looks again every 300 ms, and the test's does not. The test now waits for that thread, and wakes it once.
 - Z2021's four tests accepted any failed assertion. They now fail on wrong rows, and excuse only what was bought and when.
+- `AnswerStoreTest` once timed out as it waited for a merge. By reading, a merge could start during a writer's first round, without that round's segment, which then stayed alone for ten minutes. Merges now wait for the round's commit. The race was not reproduced.
 - `bench faults --defaults` leaves the result cache on and `share_answers` unset. The tests' clusters still run without that cache, since they repeat a query in order to run it.
 
 ## Cheaper JVMs

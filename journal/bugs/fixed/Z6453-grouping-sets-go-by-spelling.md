@@ -10,3 +10,5 @@ Test: `DialectTest.groupByFindsAColumnHoweverItIsSpelled`
 **Fix.** A key that is no position or result name stands for the first column with an equal term. Only a name of one part is looked up as a column. The test compares generated spellings with PostgreSQL, and was seen to fail first.
 
 **What is left.** A computed column is compared only once it is bound, since it may need all the keys. So in `SELECT upper(c.r), upper(r) ... ROLLUP (2, upper(r))` both keys are the second column, as the SQL standard has it, where PostgreSQL takes the first for the expression.
+
+That remainder is Z6841. The fix first took two parameters with equal arguments for one column, which `DialectTest.functionsCopiedColumnsAndReturningAgree` found.

@@ -1,5 +1,5 @@
 # Z6256. An edit of n catalog keys costs n squared, while all commits wait
-Status: fixed
+Status: open
 Found by: an independent tester (a model), at the system's limits
 Test: `LargeEditsTest`
 
@@ -24,6 +24,6 @@ These are single runs on eight cores whose load from other work was 20 to 30. Th
 | 900 jobs of 200 calls all commit after | none had in 200 s | 74 s |
 | Another user's longest insert beside them | 115 s | 28 s |
 
-The last two are from before the change to bookmarks, and a run after it was cut off at its time limit. So the aim of 2 s beside 1,000 jobs has not been shown. Takeovers and ticks were not timed.
+The last two are from before the change to bookmarks, and a run after it was cut off at its time limit. So the aim of 2 s beside 1,000 jobs has not been shown, and the bug stays open until it is. Takeovers and ticks were not timed.
 
 **Cost.** None is known. One statement is still one entry, so others wait for as long as its edit takes.
