@@ -64,6 +64,8 @@ Its margin no longer lies only in idle cores: its session has three times anothe
 Parts start strictly in order. Letting small ones overtake would fill the last core, but would leave the largest to the end. That was not tried.
 
 The first run with this packing was split over two queues, of six cores and two, while other tests kept two or three cores busy. All 558 parts passed, in 59 minutes.
+Alone on the machine, at c324405b, `.ci/run` took 45.4 minutes for 564 parts, with 16,886 s of CPU. Eleven tests failed there, for three causes in new code, and none for lack of time.
+That is less CPU than the first measurement for more tests, so a part of the gain is the machine's.
 
 Nothing was done to cut the CPU time of a part or of a node's start.
 

@@ -24,6 +24,8 @@ Policies are PostgreSQL's. The work was to find every way to a table's data, and
 | The plans that rewrite files | left out of `EXPLAIN ANALYZE` and `system.queries`. The design had missed that they count hidden rows | `TrackedStatement.analyzedPlan` |
 | Jobs and schedules | bind in their snapshot, which keeps the tables that policies read | `JobBookmark`, `JobSnapshots` |
 | Materialized views | the owner's rows, always in full | `Refresh` |
+| A view's last rows, for its random and kept answers | only its owner refreshes it, and only the view's own table is taken | `RandomAnswers`, `MaterializedViews` |
+| Whether a table has changed since a snapshot that is older than its grant | always 40001, so the comparison tells nothing of hidden rows | `StaleViews` |
 | Errors, progress, row counts, join order | as behind a view | `HiddenRows`, `SealViews`, `CountedViews` |
 | Prices | from the visible rows alone | `VisibleRows` |
 | Estimates and proxies | run above the barrier. A stored proxy belongs to one user, and its thresholds to one filter | `ProxyStore` |
