@@ -1,7 +1,7 @@
 # Z6018. A user who is removed at the issuer keeps their access
 Status: open
 Found by: an independent tester (a model), by reading the code and the manual
-Test: none yet
+Test: `TokenUsersTest.aTokenFromBeforeItsUserWasDroppedIsRefused`
 
 A user who is removed at the token's issuer keeps their connections, roles and schedules, and `DROP USER` does not keep out a valid token. Use `NOLOGIN`.
 

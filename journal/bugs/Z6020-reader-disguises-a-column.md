@@ -1,7 +1,7 @@
 # Z6020. A reader can send a restricted column to any model
 Status: open
 Found by: an independent tester (a model), by reading the code and the manual
-Test: none yet
+Test: `ReleasedColumnsTest.aReaderCannotFreeTheirCopyOfAColumn`
 
 A reader can send a restricted column to any model, by disguising it for its `released_by` function or by resetting their copy's rule.
 

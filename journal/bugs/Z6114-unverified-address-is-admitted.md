@@ -1,7 +1,7 @@
 # Z6114. An address that is not verified is admitted
 Status: open
 Found by: an independent tester (a model), with a script of its own
-Test: none yet
+Test: `IssuerTest.anAddressIsUnverifiedHoweverTheIssuerSaysSo`
 
 A token whose `email_verified` is `"False"` or `0` is admitted.
 

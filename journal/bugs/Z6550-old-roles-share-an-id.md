@@ -1,7 +1,7 @@
 # Z6550. Roles of 0.2.0 all have one id
 Status: open
 Found by: an independent tester (a model), with a script of its own
-Test: none yet
+Test: `UpgradeTest.anOldRoleSharesAnswersOnlyAmongItsMembers`
 
 `share_answers` with a role that 0.2.0 created shares with every user of that time. Create the role anew.
 

@@ -1,7 +1,7 @@
 # Z6942. The recipe for erasure misses uncommitted copies
 Status: open
 Found by: an independent tester (a model), with a script of its own
-Test: none yet
+Test: `VacuumTest.noFileOfAnInsertThatWasRolledBackHasAnErasedValue`
 
 The recipe for erasing a customer misses the files of a rolled-back `INSERT` into another table, and the staged rows of a killed refresh. No query shows them, and they go after a day.
 

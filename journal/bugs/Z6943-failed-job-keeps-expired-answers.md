@@ -1,7 +1,7 @@
 # Z6943. A failed job keeps every model's expired answers
 Status: open
 Found by: an independent tester (a model), with a script of its own
-Test: none yet
+Test: `JobEndingsTest.aFailedJobThatCallsNoModelKeepsNoExpiredAnswer`
 
 Any failed job, even one with no model call, stops a lowered `cache_ttl` from deleting old answers. Drop the job.
 

@@ -10,7 +10,9 @@ import static org.awaitility.Awaitility.await;
 import com.google.common.collect.Lists;
 import com.google.common.reflect.Reflection;
 import dev.lanternfish.core.model.AnswerLifetime;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.net.Peer;
+import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import dev.lanternfish.store.StoreException;
 import java.io.IOException;
@@ -681,6 +683,24 @@ class AnswerStoreTest {
       eventually(() -> valueFiles("a").isEmpty());
     }
     assertThat(store.list(CacheNamespace.ROOT)).isEmpty();
+  }
+
+  /** An upload that is still open has left what a killed writer leaves. */
+  @Test
+  @KnownBug(value = "Z6571", failure = "Expecting empty but was: .*\\.unfinished-")
+  void aRetiredNamespaceLeavesNoHalfWrittenSegmentInADirectory() throws IOException {
+    List<Entry> entries = samples.entries(10, 100);
+    String key = CacheNamespace.prefix(NAMESPACE.id()) + Segment.Name.of(NOW, 1, entries);
+    try (ObjectStore directory = new DirectoryStore(root);
+        ObjectStore.Upload upload = directory.create(key)) {
+      upload.write(Segment.encode(entries));
+
+      AnswerStore.retire(directory, NAMESPACE, () -> {});
+
+      try (Stream<Path> files = Files.walk(root.resolve("answers"))) {
+        assertThat(files.filter(Files::isRegularFile).toList()).isEmpty();
+      }
+    }
   }
 
   @Test

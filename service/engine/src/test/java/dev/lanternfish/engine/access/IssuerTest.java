@@ -14,9 +14,11 @@ import com.nimbusds.jose.jwk.JWKSet;
 import com.nimbusds.jose.jwk.RSAKey;
 import com.nimbusds.jose.jwk.gen.ECKeyGenerator;
 import com.nimbusds.jose.jwk.gen.RSAKeyGenerator;
+import com.nimbusds.jose.util.Base64URL;
 import com.nimbusds.jwt.JWTClaimsSet;
 import com.nimbusds.jwt.PlainJWT;
 import com.nimbusds.jwt.SignedJWT;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.time.Instant;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -24,6 +26,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
 /** The oracle is the list of what was done wrong in making each token. */
@@ -92,6 +96,59 @@ class IssuerTest {
       }
       assertThat(check(token.substring(0, at))).isInstanceOf(Issuer.Invalid.class);
     }
+  }
+
+  @Test
+  @KnownBug(value = "Z6114", failure = "email_verified is False. .* Valid\\[")
+  void anAddressIsUnverifiedHoweverTheIssuerSaysSo() throws JOSEException {
+    for (Object flag : List.of("False", 0)) {
+      String token = signed(new JWSHeader(JWSAlgorithm.RS256), flag);
+      assertThat(check(token)).as("email_verified is " + flag).isInstanceOf(Issuer.Invalid.class);
+    }
+  }
+
+  @Test
+  @KnownBug(value = "Z6109", failure = "but was: Invalid\\[reason=is not signed by a key")
+  void aTokenMayCarryAThumbprintThatItsKeyLacks() throws JOSEException {
+    JWSHeader header =
+        new JWSHeader.Builder(JWSAlgorithm.RS256)
+            .keyID(rsa.getKeyID())
+            .x509CertSHA256Thumbprint(Base64URL.encode(new byte[32]))
+            .build();
+
+    assertThat(check(signed(header, true))).isEqualTo(new Issuer.Valid(Set.of()));
+  }
+
+  @Test
+  @KnownBug(value = "Z6109", failure = "but was: Invalid\\[reason=is not signed by a key")
+  void aNewKeyIsFetchedThoughTheTokenNamesNone() throws JOSEException {
+    var published = new AtomicReference<>(strangers);
+    var nanos = new AtomicLong();
+    var keys = new IssuerKeys(() -> new JWKSet(published.get().toPublicJWK()), nanos::get);
+    String token = signed(new JWSHeader(JWSAlgorithm.RS256), true);
+    assertThat(issuer.check("ana@example.com", token, keys, NOW))
+        .isInstanceOf(Issuer.Invalid.class);
+
+    published.set(rsa);
+    nanos.addAndGet(IssuerKeys.BETWEEN_FETCHES.toNanos());
+
+    assertThat(issuer.check("ana@example.com", token, keys, NOW))
+        .isEqualTo(new Issuer.Valid(Set.of()));
+  }
+
+  private String signed(JWSHeader header, Object verified) throws JOSEException {
+    var jwt =
+        new SignedJWT(
+            header,
+            new JWTClaimsSet.Builder()
+                .issuer(URL)
+                .audience("lanternfish")
+                .claim("exp", NOW.getEpochSecond() + 3600)
+                .claim("email", "ana@example.com")
+                .claim("email_verified", verified)
+                .build());
+    jwt.sign(new DefaultJWSSignerFactory().createJWSSigner(rsa, header.getAlgorithm()));
+    return jwt.serialize();
   }
 
   private Issuer.Verdict check(String token) {

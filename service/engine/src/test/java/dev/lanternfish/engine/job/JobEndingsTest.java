@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
+import com.google.common.collect.Iterables;
 import dev.lanternfish.catalog.CatalogView;
 import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.Keyspace;
@@ -15,6 +16,7 @@ import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.engine.query.ResolvedNames;
 import dev.lanternfish.engine.query.Services;
 import dev.lanternfish.engine.session.LocalSession;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.scheduler.piece.Piece;
 import dev.lanternfish.scheduler.piece.PieceLog;
 import dev.lanternfish.store.InMemoryStore;
@@ -120,6 +122,37 @@ class JobEndingsTest {
     JobFiles.deleteUnused(services);
     assertThat(store.list("jobs/")).isEmpty();
     assertThat(Retention.pins(node.catalog.snapshot())).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "Z6943", failure = "days that an answer is kept. .* 366L to be less than")
+  void aFailedJobThatCallsNoModelKeepsNoExpiredAnswer() {
+    plan.end.completeExceptionally(new SqlException(SqlState.DIVISION_BY_ZERO, "division by zero"));
+    await()
+        .atMost(Duration.ofSeconds(50))
+        .until(() -> node.job("nightly").state() == JobEntry.State.FAILED);
+    var gateway =
+        new Gateway(
+            "g",
+            URI.create("http://localhost/v1"),
+            new Quota(1, 0, 0, 0),
+            null,
+            Duration.ofSeconds(1),
+            Gateway.Http.AUTO);
+    Edit define = catalog -> catalog.put(Keyspace.GATEWAYS, "g", gateway);
+    node.catalog.commit(define::changeOf);
+    node.run("CREATE MODEL m WITH (gateway = 'g', cache_ttl = '365d')");
+    long bought = System.currentTimeMillis();
+    node.run("ALTER MODEL m SET (cache_ttl = '1d')");
+
+    var lifetimes = JobEntry.answerLifetimes(new CatalogView(node.catalog.snapshot()));
+    long expiry =
+        Iterables.getOnlyElement(lifetimes.byNamespace().values())
+            .expiry(bought, bought + Duration.ofDays(366).toMillis());
+
+    assertThat(Duration.ofMillis(expiry - bought).toDays())
+        .as("days that an answer is kept")
+        .isLessThan(7);
   }
 
   @Test

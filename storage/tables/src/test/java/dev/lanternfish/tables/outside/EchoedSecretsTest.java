@@ -3,10 +3,13 @@ package dev.lanternfish.tables.outside;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.io.BaseEncoding;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.Locale;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -29,5 +32,11 @@ class EchoedSecretsTest {
   void aPartOrAnotherEncodingIsHidden(String echo) {
     assertThat(EchoedSecrets.mask("the token " + echo + " has expired", TOKEN))
         .isEqualTo("the token *** has expired");
+  }
+
+  @Test
+  @KnownBug(value = "Z6021", failure = "but was: \"the token [A-Z2-7=]{40} has expired\"")
+  void soIsAnEncodingThatItDoesNotKnow() {
+    aPartOrAnotherEncodingIsHidden(BaseEncoding.base32().encode(TOKEN.getBytes(UTF_8)));
   }
 }

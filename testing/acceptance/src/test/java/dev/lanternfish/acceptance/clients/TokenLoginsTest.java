@@ -10,6 +10,7 @@ import static org.awaitility.Awaitility.await;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -161,6 +162,17 @@ class TokenLoginsTest {
       assertFails(ana, "ALTER SYSTEM SET oidc_audience = 'payroll'", "42501");
     }
     assertFails(admin, "ALTER SYSTEM SET oidc_issuer = 'http://issuer.invalid'", "22023");
+  }
+
+  @Test
+  @KnownBug(value = "Z6721", failure = "not to contain: \"open-sesame\"")
+  void thePasswordInARefusedIssuersAddressIsNotAudited() throws Exception {
+    assertFails(
+        admin, "ALTER SYSTEM SET oidc_issuer = 'https://me:open-sesame@127.0.0.1'", "22023");
+
+    assertThat(
+            admin.rows("SELECT sql, error FROM system.audit WHERE error_code = '22023'").toString())
+        .doesNotContain("open-sesame");
   }
 
   @Test

@@ -3,11 +3,13 @@ package dev.lanternfish.acceptance.coordinator;
 import static dev.lanternfish.acceptance.coordinator.SqlAssertions.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.awaitility.Awaitility.await;
 
 import com.google.common.collect.Sets;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
@@ -255,6 +257,24 @@ class ReleasedColumnsTest {
       reader.run("SET search_path = " + owner);
       reader.run(ASK);
       assertFails(reader, alter + "secret SET (released_by = 'scrub')", "42501");
+    }
+  }
+
+  @Test
+  @KnownBug(value = "Z6020", failure = "Expecting code to raise a throwable")
+  void aReaderCannotFreeTheirCopyOfAColumn() throws Exception {
+    sql.run(
+        """
+        CREATE USER copier PASSWORD 'secret'; GRANT ALL ON SCHEMA %s TO copier;
+        GRANT SELECT ON tickets TO copier; GRANT USAGE ON MODEL small TO copier"""
+            .formatted(owner));
+    try (var copier =
+        new Sql(DriverManager.getConnection(CLUSTER.nodes().jdbcUrl(0), "copier", "secret"))) {
+      copier.run("SET search_path = " + owner);
+      copier.run("CREATE TABLE copied AS SELECT secret FROM tickets");
+      var _ = catchThrowable(() -> copier.run("ALTER TABLE copied ALTER secret RESET (models)"));
+
+      assertFails(copier, "EXPLAIN SELECT ai_summarize(secret) FROM copied", "42501");
     }
   }
 

@@ -12,6 +12,7 @@ import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RowSecurity;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.engine.job.JobRestore;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.server.StoreLayout;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.InMemoryStore;
@@ -613,6 +614,37 @@ class RowPoliciesTest {
     admin.run("REVOKE eu FROM ana");
 
     assertFails(ana, "FETCH 1 c", DENIED);
+  }
+
+  @Test
+  @KnownBug(value = "Z6016", failure = "Expecting code to raise a throwable")
+  void losingARowOfThePolicysTableStopsACursor() throws Exception {
+    keeper.run(
+        """
+        CREATE TABLE desks AS SELECT 'ana' AS clerk, 'eu' AS area; GRANT SELECT ON desks TO ana;
+        ALTER POLICY by_region ON t USING (region IN (SELECT area FROM desks WHERE clerk = current_user))""");
+    ana.run("BEGIN; DECLARE c CURSOR FOR TABLE t; FETCH 1 c");
+    keeper.run("DELETE FROM desks");
+
+    assertFails(ana, "FETCH 1 c", DENIED);
+  }
+
+  @Test
+  @KnownBug(value = "Z6610", failure = "ERROR: undefined object \\(the details are withheld")
+  void aNameThatIsNoRoleHidesItsRowsHoweverTheUserIsWritten() throws Exception {
+    keeper.run(
+        "ALTER POLICY by_region ON t USING (pg_has_role(current_user::text, region, 'member'))");
+
+    assertThat(count(ana, "t")).isEqualTo(50);
+  }
+
+  @Test
+  @KnownBug(value = "Z6610", failure = "\\[\\[\"statement\"]] to contain exactly")
+  void aNewPolicyIsAuditedAsAGrant() throws Exception {
+    keeper.run("CREATE POLICY audited ON t USING (true)");
+
+    assertThat(admin.rows("SELECT event FROM system.audit WHERE sql LIKE 'CREATE POLICY audited%'"))
+        .containsExactly(List.of("grant"));
   }
 
   /** Z6604. */

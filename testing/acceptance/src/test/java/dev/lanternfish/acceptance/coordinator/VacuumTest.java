@@ -10,6 +10,7 @@ import dev.lanternfish.acceptance.execution.Rig;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.cli.local.LocalNode;
 import dev.lanternfish.cluster.Member.Role;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.io.IOException;
@@ -165,6 +166,20 @@ class VacuumTest {
 
     assertThat(filesWith("zz-erase-me")).isEmpty();
     assertThat(sql.rows("SELECT secret FROM people")).containsExactly(List.of("kept"));
+  }
+
+  @Test
+  @KnownBug(value = "Z6942", failure = "files with the erased value. Expecting empty but was")
+  void noFileOfAnInsertThatWasRolledBackHasAnErasedValue() throws Exception {
+    sql.run("CREATE TABLE members AS SELECT 1 AS id, 'zz-' || 'undone' AS secret");
+    sql.run("CREATE TABLE alumni (LIKE members)");
+    sql.run("BEGIN; INSERT INTO alumni TABLE members");
+    sql.run("ROLLBACK");
+    sql.run("DELETE FROM members");
+
+    erasePastOf("members");
+
+    assertThat(filesWith("zz-undone")).as("files with the erased value").isEmpty();
   }
 
   /** A Parquet file has its least and greatest values in its footer, uncompressed. */

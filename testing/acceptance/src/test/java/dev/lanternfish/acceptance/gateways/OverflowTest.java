@@ -7,6 +7,7 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.acceptance.quota.ScriptedGateway;
 import dev.lanternfish.acceptance.quota.ScriptedGateway.Reply;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.Statement;
 import java.util.List;
 import java.util.Locale;
@@ -63,6 +64,32 @@ class OverflowTest {
             sql.number(
                 "SELECT count(*) FROM threads WHERE ai_redact(body, on_overflow => 'split') = upper(body) AND ai_translate(body, 'Dutch', on_overflow => 'split') = upper(body)"))
         .isEqualTo(120);
+  }
+
+  /** The number lies where the text is cut, and the model knows it only when it is whole. */
+  @Test
+  @KnownBug(value = "Z6104", failure = "not to contain: \"4000 1234 5678 9010\"")
+  void aRedactionInPartsFindsWhatLiesAcrossTheCut() throws Exception {
+    String card = "4000 1234 5678 9010";
+    String text = "word ".repeat(150) + card + " word".repeat(90);
+    try (var redactor =
+        new ScriptedGateway(
+            request -> {
+              var messages = request.body().path("messages");
+              String part = messages.get(messages.size() - 1).path("content").asText();
+              return part.length() > CONTEXT
+                  ? reply(request)
+                  : Reply.answer(part.strip().replace(card, "[CARD]"), 1);
+            })) {
+      sql.run(
+          """
+          CREATE GATEWAY redactor WITH (url = '%s', requests_per_second = 5000);
+          CREATE MODEL redactor WITH (gateway = 'redactor', thought_end = 'none')"""
+              .formatted(redactor.url()));
+      String query = "SELECT ai_redact('%s', model => 'redactor', on_overflow => 'split')";
+
+      assertThat(sql.rows(query.formatted(text)).getFirst().getFirst()).doesNotContain(card);
+    }
   }
 
   @Test
