@@ -1,7 +1,7 @@
 # Z6030. A computed `ALL` compares every pair
 Status: open
 Found by: an independent tester (a model), by reading the code and the manual
-Test: none yet
+Test: `AllPairsTest.aComparisonWithAllOfAComputedListMakesNoPairs`
 
 `id > ALL (SELECT id - 500 ...)` compares every pair of rows. Compare with the subquery's `max`.
 

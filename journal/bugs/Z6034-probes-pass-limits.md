@@ -1,7 +1,7 @@
 # Z6034. Probes come on top of limits and budgets
 Status: open
 Found by: an independent tester (a model), with a script of its own
-Test: none yet
+Test: `UndeclaredNamesTest.probesForANameAreInsideTheBudget`
 
 Probes for a model's name or sight are billed on top of a `LIMIT` and of budgets, about four for each worker. Declare `served_as` and `vouch_for`.
 

@@ -1,7 +1,7 @@
 # Z6036. A cancel drops paid replies that wait for a check
 Status: open
 Found by: an independent tester (a model), by reading the code and the manual
-Test: none yet
+Test: `FusedRequestsTest.repliesThatWaitForTheGatewaysNameAtACancelAreNotBoughtAgain`, for fused replies
 
 A cancel drops paid replies that are waiting for a check, if they are packed or fused or wait for a context's size.
 

@@ -1,7 +1,7 @@
 # Z6040. A leader writes into a store that was swapped in
 Status: open
 Found by: an independent tester (a model), with a script of its own
-Test: none yet
+Test: `ControlPlaneTest.aLeaderWritesNothingIntoANewStoreThatHasTakenItsPlace`
 
 A running leader may write its ledgers into another S3 store that takes its store's place. Stop every node first.
 

@@ -1,7 +1,7 @@
 # Z6044. Some sound files are refused
 Status: open
 Found by: an independent tester (a model), by reading the code and the manual
-Test: none yet
+Test: `FileColumnsTest.aLargeFloatThatWasExportedIsReadBack`, `TextFilesTest.zerosAfterAGzipFileAreIgnored`
 
 `read_csv` refuses large floats that `COPY TO` wrote, unless it has `lossy`. It also refuses gzip that is padded with zeros, and zip with bzip2.
 

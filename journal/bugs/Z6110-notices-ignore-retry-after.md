@@ -1,7 +1,7 @@
 # Z6110. Notices ignore a webhook's limit
 Status: open
 Found by: an independent tester (a model), with a script of its own
-Test: none yet
+Test: `OutboxTest.aReceiverThatAsksForAPauseGetsIt`
 
 Many notices at once ignore a webhook's rate limit and its `Retry-After`.
 

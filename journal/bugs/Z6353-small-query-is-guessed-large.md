@@ -1,7 +1,7 @@
 # Z6353. A lost worker fails a small query
 Status: open
 Found by: an independent tester (a model), with a script of its own
-Test: none yet
+Test: `LastReportsTest.soIsOneWhoseCallsThePlannerHasOverestimated`
 
 A lost worker fails a small query with 40001 if the planner overestimates what its filter keeps. Run it again.
 

@@ -1,7 +1,7 @@
 # Z6406. Hedges of fused requests pass a LIMIT's bound
 Status: open
 Found by: an independent tester (a model), with a script of its own
-Test: none yet
+Test: `FusedRequestsTest.hedgesOfFusedRequestsStayWithinALimitsSlack`
 
 With `fuse_questions`, hedges can pass a `LIMIT`'s bound: 362 calls where 316 are allowed. Turn hedging off.
 

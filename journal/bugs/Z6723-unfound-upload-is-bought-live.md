@@ -1,7 +1,7 @@
 # Z6723. An upload that is not found at once is bought live
 Status: open
 Found by: an independent tester (a model), by reading the code and the manual
-Test: none yet
+Test: `OpenAiBatchesTest.anUploadThatIsNotFoundAtOnceIsWaitedFor`
 
 If a provider cannot find a file for some seconds after its upload, the whole job is bought live.
 

@@ -1,7 +1,7 @@
 # Z7001. A transaction of thousands of definitions is slow, and can end its coordinator, if others commit meanwhile
 Status: open
 Found by: an independent tester (a model), trying to break the fix of Z6256
-Test: none yet
+Test: `LargeEditsTest.soDoesEachStatementOfATransactionWhileOthersCommit`, for the replay
 
 Beside a feed, about 1,500 `CREATE TABLE`s in one transaction ran a coordinator of 900 MB out of memory. The first 100 `DROP TABLE`s of one took 46 s, in a catalog of 3,000 tables.
 

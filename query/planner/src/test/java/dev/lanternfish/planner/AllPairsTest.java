@@ -87,6 +87,13 @@ class AllPairsTest {
         "SELECT id FROM tickets, LATERAL (SELECT FROM customers WHERE customer_id < customer ORDER BY customer_id DESC LIMIT 1) c LIMIT 10");
   }
 
+  @Test
+  @KnownBug(value = "Z6030", failure = "Expecting no elements of")
+  void aComparisonWithAllOfAComputedListMakesNoPairs() {
+    assertMakesNoPairs(
+        "SELECT id FROM tickets WHERE id > ALL (SELECT customer_id - 500 FROM customers)");
+  }
+
   private void assertMakesNoPairs(String sql) {
     assertThat(
             SharedQueries.nodes(

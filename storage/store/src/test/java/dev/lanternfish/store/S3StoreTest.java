@@ -3,6 +3,7 @@ package dev.lanternfish.store;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.Catalogs;
 import dev.lanternfish.store.catalog.Change;
@@ -10,10 +11,12 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.UUID;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -154,6 +157,20 @@ class S3StoreTest extends ObjectStoreContract {
     assertThat(sizes.getSum()).isGreaterThan(5_000_000_000_000L);
     assertThat(sizes.getMin()).isGreaterThanOrEqualTo(5 << 20);
     assertThat(sizes.getMax()).isLessThanOrEqualTo(5L << 30);
+  }
+
+  /** Some stores take no other upload. */
+  @Test
+  @KnownBug(value = "Z6113", failure = "Expected size: 1 but was: 2")
+  void thePartsOfSixGigabytesHaveOneSize() {
+    Set<Long> sizes = new HashSet<>();
+    long left = 6_000_000_000L;
+    for (int index = 0; left > 0; index++) {
+      long size = S3Upload.partBytes(index, S3Upload.PARTS_OF_EACH_SIZE);
+      sizes.add(size);
+      left -= size;
+    }
+    assertThat(sizes).hasSize(1);
   }
 
   /** Here each part is twice the one before: 5, 10 and 20 MiB, and then the rest. */

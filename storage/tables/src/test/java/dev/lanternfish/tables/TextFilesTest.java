@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.core.SqlState;
 import dev.lanternfish.core.type.Column;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.plan.ScanSource;
 import dev.lanternfish.store.InMemoryStore;
 import java.io.IOException;
@@ -14,6 +15,7 @@ import java.io.OutputStream;
 import java.math.BigDecimal;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.LocalDate;
 import java.time.ZoneOffset;
 import java.util.List;
@@ -177,6 +179,17 @@ class TextFilesTest {
         .containsExactly(row(1L, "a"));
     assertFails(
         () -> warehouse.files("csv", directory + "/*.tsv"), SqlState.UNDEFINED_FILE, "*.tsv");
+  }
+
+  @Test
+  @KnownBug(value = "Z6044", failure = "padded.csv.gz.* the compressed data is damaged")
+  void zerosAfterAGzipFileAreIgnored() throws IOException {
+    Path file = directory.resolve("padded.csv.gz");
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+      out.write(CLEAN.getBytes(UTF_8));
+    }
+    Files.write(file, new byte[512], StandardOpenOption.APPEND);
+    assertThat(warehouse.read(warehouse.files("csv", file))).isEqualTo(ROWS);
   }
 
   @ParameterizedTest

@@ -15,6 +15,7 @@ import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.core.statement.StatementContext;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.net.RpcServer;
 import dev.lanternfish.net.Transport;
 import dev.lanternfish.store.InMemoryStore;
@@ -33,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -201,6 +203,26 @@ class ControlPlaneTest {
         .asString()
         .contains("the store was replaced");
     assertThat(successor.cluster.stranded()).isNotDone();
+  }
+
+  @Test
+  @KnownBug(value = "Z6040", failure = "ledgers in the new store.* Expecting empty but was")
+  void aLeaderWritesNothingIntoANewStoreThatHasTakenItsPlace() {
+    ObjectStore fresh = new InMemoryStore();
+    List.of(store, fresh).forEach(Catalogs::init);
+    var current = new AtomicReference<>(store);
+    ObjectStore place =
+        Reflection.newProxy(
+            ObjectStore.class, (_, method, arguments) -> method.invoke(current.get(), arguments));
+    Node forgotten = start("forgotten", Role.COORDINATOR, "secret", place);
+    forgotten.cluster.joined().join();
+
+    current.set(fresh);
+
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .until(() -> forgotten.cluster.stranded().isDone() || !fresh.list("keeper/").isEmpty());
+    assertThat(fresh.list("keeper/")).as("ledgers in the new store").isEmpty();
   }
 
   private Node start(String name, Role role, String secret) {

@@ -27,6 +27,7 @@ import dev.lanternfish.core.model.RowKey;
 import dev.lanternfish.core.statement.StatementContext;
 import dev.lanternfish.core.type.SqlType;
 import dev.lanternfish.fakecluster.FakeCluster;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.net.PeerLostException;
 import dev.lanternfish.net.Rpc;
 import dev.lanternfish.plan.Ask;
@@ -115,6 +116,28 @@ class LastReportsTest {
     Execution execution = start(1, ROWS);
     var first = CompletableFuture.supplyAsync(execution::nextPage, Thread::startVirtualThread);
     await().until(() -> execution.stats().bufferedBytes() > 0);
+
+    CompletableFuture<Void> lost = reportsPass;
+    reportsPass = completedFuture(null);
+    lost.completeExceptionally(new PeerLostException(worker.rpc.self(), "it was cut off"));
+
+    int rows = 0;
+    for (Page page = first.join(); page != null; page = execution.nextPage()) {
+      rows += page.getPositionCount();
+    }
+    assertThat(rows).isEqualTo(ROWS);
+  }
+
+  @Test
+  @KnownBug(value = "Z6353", failure = "it was cut off")
+  void soIsOneWhoseCallsThePlannerHasOverestimated() {
+    Execution execution = start(1, 3000);
+    var first = CompletableFuture.supplyAsync(execution::nextPage, Thread::startVirtualThread);
+    await()
+        .atMost(Duration.ofSeconds(30))
+        .until(() -> first.isDone() || execution.stats().bufferedBytes() > 0);
+    // Rows that are not held leave at once, and must do so before the loss.
+    first.copy().completeOnTimeout(null, 15, TimeUnit.SECONDS).join();
 
     CompletableFuture<Void> lost = reportsPass;
     reportsPass = completedFuture(null);

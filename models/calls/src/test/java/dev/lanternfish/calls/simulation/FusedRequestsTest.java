@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.lanternfish.calls.simulation.Service.Arrival;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -114,6 +115,40 @@ class FusedRequestsTest extends Simulated {
     missingShare = 1;
     gateway.refuses = request -> topics(request).equals(List.of("|1"));
     assertThat(job.finish().error).hasMessageContaining("in a row failed");
+  }
+
+  @Test
+  @KnownBug(value = "Z6406", failure = "requests with one question.* less than or equal to: 108L")
+  void hedgesOfFusedRequestsStayWithinALimitsSlack() {
+    start(1, new Quota(1000, 0, 0, 0));
+    gateway.tailShare = 0.3;
+    Run query = ask(world.query(questions(rows("row", 100), 8)), 8);
+    query.hedging = true;
+    query.maxHedges = 8;
+    query.finish().assertRight();
+
+    assertThat(gateway.arrivals.stream().filter(request -> topics(request).contains("|0")).count())
+        .as("requests with one question")
+        .isLessThanOrEqualTo(100 + query.maxHedges);
+  }
+
+  @Test
+  @KnownBug(value = "Z6036", failure = "requests for rows.* expected: 20L but was: 40L")
+  void repliesThatWaitForTheGatewaysNameAtACancelAreNotBoughtAgain() {
+    gateway.signs = _ -> "atlas-large";
+    gateway.slowdown = request -> request.isProbe() ? 5 : 0;
+    List<String> asked = questions(rows("row", 20), 3);
+    Run first = ask(world.query(asked), 3).start();
+    world.time.run(2);
+    assertThat(gateway.arrivals).filteredOn(row -> !row.isProbe() && row.wasRead()).hasSize(20);
+    first.cancel();
+    world.time.run(10);
+
+    ask(world.query(asked), 3).finish().assertRight();
+
+    assertThat(gateway.arrivals.stream().filter(request -> !request.isProbe()).count())
+        .as("requests for rows")
+        .isEqualTo(20);
   }
 
   private static List<String> questions(List<String> texts, int each) {

@@ -28,6 +28,21 @@ class WaitsTest extends Simulated {
     world.query(List.of("fine", "HTTP429")).finish();
   }
 
+  @Test
+  @KnownBug(value = "Z6022", failure = "ends; it has 1 of 2 rows")
+  void aJobEndsThoughALongTextIsRefusedInUnknownWords() {
+    gateway.rule = request -> request.bytes() > 1000 ? 400 : 200;
+    world.job(List.of("row", "word ".repeat(600))).finish();
+  }
+
+  @Test
+  @KnownBug(value = "Z6022", failure = "ends; it has 0 of 1 rows")
+  void aJobEndsThoughSpentCreditComesAsA429InUnknownWords() {
+    gateway.refusalWords = "Your purse is empty.";
+    gateway.rule = _ -> 429;
+    assertThat(world.job(List.of("row")).finish().error).isNotNull();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void aSmallQueryDoesNotSitOutAnHoursRetryAfter(boolean fallback) {

@@ -10,6 +10,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import dev.lanternfish.core.model.Gateway;
 import dev.lanternfish.core.model.Quota;
 import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.knownbugs.KnownBug;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.io.InputStream;
@@ -73,6 +74,24 @@ class ConnectionsTest extends ClientFixture {
 
     await().until(() -> model.client().stats().abandoned == 1000);
     cancelled.forEach(call -> assertThat(call.ending()).isEqualTo("released"));
+  }
+
+  /** The slow request keeps the connection open. A few resets may cross their replies. */
+  @Test
+  @KnownBug(value = "Z6300", failure = "answers that nobody heard.* to be less than: 100L")
+  void aCancelledRequestIsStoppedOrItsAnswerIsHeard() {
+    model.client().configure(Map.of("tail_max", "10000s", "stalled", true));
+    connect(model.url(), Gateway.Http.HTTP_2, MINUTE.multipliedBy(10));
+    sendAll("SLOWROW", 1);
+    List<Call> cancelled = sendAll("cancelled", 500);
+
+    abort(cancelled);
+    model.client().configure(Map.of("stalled", false));
+
+    long heard = cancelled.stream().filter(call -> call.ending().contains("choices")).count();
+    assertThat(model.client().stats().answered - heard)
+        .as("answers that nobody heard")
+        .isLessThan(100);
   }
 
   @Test

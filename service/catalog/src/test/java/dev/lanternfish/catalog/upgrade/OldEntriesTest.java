@@ -7,13 +7,18 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.lanternfish.catalog.Access;
 import dev.lanternfish.catalog.CatalogEntry;
 import dev.lanternfish.catalog.CatalogView;
+import dev.lanternfish.catalog.ColumnGrants;
 import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.LocationEntry;
+import dev.lanternfish.catalog.PastPrivileges;
 import dev.lanternfish.catalog.Provenance;
+import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.RelationEntry.EarlierKeys;
 import dev.lanternfish.catalog.RelationEntry.FilesKnownByName;
 import dev.lanternfish.catalog.ViewGeneration;
 import dev.lanternfish.core.Json;
+import dev.lanternfish.knownbugs.KnownBug;
+import dev.lanternfish.sql.statement.AccessStatement.Privilege;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.catalog.Catalog;
 import dev.lanternfish.store.catalog.CatalogSnapshot;
@@ -21,9 +26,13 @@ import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.store.catalog.Migration;
 import dev.lanternfish.tables.outside.CatalogConfig;
 import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -173,5 +182,31 @@ class OldEntriesTest {
 
     assertThat(((CatalogConfig.IcebergRest) lake.config()).templates()).isEmpty();
     assertThat(lake.folders()).isEmpty();
+  }
+
+  @Test
+  @KnownBug(value = "Z6554", failure = "Unrecognized field \"knownByName\"")
+  void aReaderMaySeeAViewAsItWasBeforeTheUpgrade() {
+    var query = new RelationEntry.View("", List.of(), List.of(), List.of());
+    var view =
+        new RelationEntry(
+            1,
+            "public",
+            "v",
+            new Access(
+                "owner", Map.of(Access.PUBLIC, Set.of(Privilege.SELECT)), null, ColumnGrants.NONE),
+            new RelationEntry.Stored(RelationEntry.Materialized.ofNew(query, -1, null)),
+            Map.of());
+    JsonNode old = Json.MAPPER.valueToTree(view);
+    old.withObject("/body/view").putPOJO("knownByName", new FilesKnownByName(List.of(7L), 9));
+    String key = Keyspace.RELATIONS.key(view.key());
+    var clock = new AtomicReference<>(Instant.now());
+    var log = new Catalog(new InMemoryStore(clock::get));
+    log.commit(_ -> Change.NONE.put(key, old));
+    Instant beforeUpgrade = clock.get().plus(Duration.ofHours(1));
+    clock.set(beforeUpgrade.plusSeconds(1));
+    var upgraded = new CatalogView(log.commit(_ -> Change.NONE.put(key, view)));
+
+    new PastPrivileges(log, beforeUpgrade).requireRead(upgraded, view, upgraded, "ana");
   }
 }

@@ -11,10 +11,13 @@ import dev.lanternfish.catalog.Keyspace;
 import dev.lanternfish.catalog.RelationEntry;
 import dev.lanternfish.catalog.SqlTransaction;
 import dev.lanternfish.core.type.SqlType;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.sql.syntax.QualifiedName;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.S3Settings;
 import dev.lanternfish.store.catalog.Catalog;
+import dev.lanternfish.store.catalog.CatalogSnapshot;
+import dev.lanternfish.store.catalog.Change;
 import dev.lanternfish.tables.Storage;
 import dev.lanternfish.tables.Tables;
 import dev.lanternfish.tables.Transaction;
@@ -75,6 +78,32 @@ class LargeEditsTest {
               assertThat(new CatalogView(log.snapshot()).list(Keyspace.RELATIONS)).isEmpty();
               return work;
             }
+          }
+        });
+  }
+
+  @Test
+  @KnownBug(value = "Z7001", failure = "Expecting actual: \\d+L to be less than: \\d+L")
+  void soDoesEachStatementOfATransactionWhileOthersCommit() {
+    Keyspace<String> notes = Keyspace.of("note", String.class);
+    assertLinear(
+        count -> {
+          var store = new InMemoryStore();
+          var log = new Catalog(store);
+          try (var storage = new Storage(store, S3Settings.NONE);
+              var script = new SqlTransaction(new Tables(storage, log).begin(), storage)) {
+            long work = 0;
+            for (int i = 0; i < count; i++) {
+              String name = "n" + i;
+              CatalogSnapshot newest = log.commit(_ -> Change.NONE.put("feed", name));
+              work +=
+                  workOf(
+                      () -> {
+                        script.refresh(newest);
+                        script.change(catalog -> catalog.create(notes, name, "text"));
+                      });
+            }
+            return work;
           }
         });
   }

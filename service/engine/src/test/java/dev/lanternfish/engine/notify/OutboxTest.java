@@ -12,8 +12,10 @@ import dev.lanternfish.catalog.Edit;
 import dev.lanternfish.catalog.NotifierEntry;
 import dev.lanternfish.core.Json;
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.engine.job.JobRestore;
 import dev.lanternfish.engine.notify.Notification.Event;
 import dev.lanternfish.gateway.http.EnvironmentProxies;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.InMemoryStore;
 import dev.lanternfish.store.catalog.Catalog;
 import java.io.IOException;
@@ -28,6 +30,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -254,5 +257,38 @@ class OutboxTest {
     Map<String, Integer> byJob = new HashMap<>();
     received.forEach(body -> byJob.merge(body.get("job").asText(), 1, Integer::sum));
     assertThat(byJob).isEqualTo(Map.of("nightly", 1, "each_minute", Notification.MAX_UNSENT - 1));
+  }
+
+  @Test
+  @KnownBug(value = "Z6110", failure = "requests within the pause.* expected: 1 but was")
+  void aReceiverThatAsksForAPauseGetsIt() {
+    var requests = new AtomicInteger();
+    server.createContext(
+        "/limited",
+        exchange -> {
+          try (exchange) {
+            requests.incrementAndGet();
+            exchange.getRequestBody().readAllBytes();
+            exchange.getResponseHeaders().add("Retry-After", "20");
+            exchange.sendResponseHeaders(429, -1);
+          }
+        });
+    define("limited", "/limited");
+    commit(failure("limited", "load", 1)::add);
+
+    for (long i = Duration.ofSeconds(19).dividedBy(Outbox.INTERVAL); i > 0; i--) {
+      pass();
+    }
+
+    assertThat(requests.get()).as("requests within the pause").isEqualTo(1);
+  }
+
+  @Test
+  @KnownBug(value = "Z6041", failure = "Expected size: 1 but was: 0")
+  void oneThatWaitedAtABackupIsSentAfterTheRestore() {
+    commit(failure("oncall", "load", 1)::add);
+    catalog.commit(JobRestore::pauseAll);
+    pass();
+    assertThat(received).hasSize(1);
   }
 }

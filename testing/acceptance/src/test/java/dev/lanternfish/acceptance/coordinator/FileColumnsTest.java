@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -619,5 +620,14 @@ class FileColumnsTest {
     arrive("1", "v~" + number);
     assertThat(sql.rows(over("SELECT v = " + number + " FROM @", "csv", ", lossy => " + lossy)))
         .containsExactly(List.of("t"));
+  }
+
+  @Test
+  @KnownBug(value = "Z6044", failure = "floats.csv.* as a spreadsheet shortens")
+  void aLargeFloatThatWasExportedIsReadBack() throws Exception {
+    sql.run(
+        "COPY (SELECT 1.5e15::float8 AS v) TO %s (FORMAT csv, HEADER)"
+            .formatted(Sql.literal(drop.resolve("floats.csv"))));
+    assertThat(sql.rows(over("SELECT v = 1.5e15 FROM @", "csv", ""))).containsExactly(List.of("t"));
   }
 }

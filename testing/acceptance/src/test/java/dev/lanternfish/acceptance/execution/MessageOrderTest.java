@@ -107,6 +107,27 @@ class MessageOrderTest {
   }
 
   @Test
+  @KnownBug(value = "Z6045", failure = "Expecting actual: .\"7\", \"DELETE 1\", \"DELETE 1\". to")
+  void aFinishedPortalOfADeleteCountsNoMoreRows() throws Exception {
+    sql.run("CREATE TABLE deleted_once AS SELECT 7 AS id");
+    assertThat(
+            wire.ask(
+                Wire.parse("", "DELETE FROM deleted_once RETURNING id"),
+                Wire.bind("", ""),
+                Wire.execute("", 0),
+                Wire.execute("", 0),
+                Wire.sync()))
+        .containsExactly("7", "DELETE 1", "DELETE 0");
+  }
+
+  @Test
+  @KnownBug(value = "Z6045", failure = "Expecting actual: .\"ERROR 25P01\". to")
+  void statementsInOneMessageMayDeclareACursor() throws Exception {
+    assertThat(wire.ask("DECLARE seven CURSOR FOR SELECT 7; FETCH seven"))
+        .containsExactly("DECLARE CURSOR", "7", "FETCH 1");
+  }
+
+  @Test
   void copyTakesAllItsRowsInOneMessage() throws Exception {
     sql.run("CREATE TABLE frame (body text)");
     wire.send(Wire.query("COPY frame FROM STDIN"));
