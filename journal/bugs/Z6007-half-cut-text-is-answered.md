@@ -1,7 +1,7 @@
 # Z6007. An answer about a text that the server cut is stored
 Status: open
 Found by: an independent tester (a model), by reading the code and the manual
-Test: none yet
+Test: `OddGatewaysTest.aTextThatLostAThirdFailsToo`
 
 A server that silently cuts up to half of a text gives an answer about the rest, which is stored. Declare `max_input_bytes`.
 

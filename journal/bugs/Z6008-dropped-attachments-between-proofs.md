@@ -1,7 +1,7 @@
 # Z6008. Answers between two proofs of sight are trusted
 Status: open
 Found by: an independent tester (a model), by reading the code and the manual
-Test: none yet
+Test: `SightTest.aFailedProofWithdrawsTheAnswersSinceTheLastGoodOne`
 
 If a gateway starts to drop attachments, up to ten minutes of its answers are about the text alone, and stay stored. Clear the model's answers after such an error.
 

@@ -1,7 +1,7 @@
 # Z6010. A good reply with markup fails its row
 Status: open
 Found by: an independent tester (a model), by reading the code and the manual
-Test: none yet
+Test: `ThoughtsTest.anUndeclaredModelMayAnswerWithMarkup`
 
 A good reply that holds markup fails its row, and under the policy `null` a refresh can turn such a stored value into NULL. Declare `thought_end`.
 

@@ -1,7 +1,7 @@
 # Z6102. `strip_quoted` drops a header that the writer has pasted
 Status: open
 Found by: an independent tester (a model), with a script of its own
-Test: none yet
+Test: `TextFunctionsTest.theWritersLinesAfterAPastedHeaderStay`
 
 `strip_quoted` takes a pasted mail header for an earlier message, unless a colon or a word such as "below" points at it. It drops the writer's lines after it too.
 

@@ -1,7 +1,7 @@
 # Z6841. A computed column that is selected twice is grouped otherwise than in PostgreSQL
 Status: open
 Found by: an independent tester (a model), with a script of its own
-Test: none yet
+Test: `DialectTest.anExpressionIsTheKeyOfTheFirstColumnThatComputesIt`
 
 Grouping sets can give other NULLs than PostgreSQL's if a computed column is selected twice, and grouped both by position and by expression. Select it once.
 

@@ -1,7 +1,7 @@
 # Z6988. Some replacements still replace random answers without an error
 Status: open
 Found by: an independent tester (a model), who tried to break the fixes of views
-Test: `RandomAnswersOfViewsTest.rowsKeepTheirAnswersWhenTheirKeysAreWrittenOtherwise` and `aReplacementThatWouldLoseAnswersIsRefusedBeforeAnyCall` have the two forms that are fixed
+Test: `RandomAnswersOfViewsTest.swappingJoinsThatDifferInARangeLosesNoAnswer` and `aNewFirstNumberInAnUnnestedListLosesNoAnswer`; the fixed forms: `rowsKeepTheirAnswersWhenTheirKeysAreWrittenOtherwise` and `aReplacementThatWouldLoseAnswersIsRefusedBeforeAnyCall`
 
 Swapping two joins of one table that differ only in `kind = 0` and `kind = 1` replaced 12 of 12 answers. A new first element of `unnest(ARRAY['de', 'fr'])` replaced 24 of 24.
 

@@ -1,7 +1,7 @@
 # Z6001. Views of earlier releases replace the random answers that only their rows have
 Status: fixed
 Found by: an independent tester (a model), reading the release notes
-Test: `LateFormat2UpgradeTest.aRestoredViewFromBeforeFormat3TakesItsRandomAnswersFromItsRows`
+Test: `LateFormat2UpgradeTest.aRestoredViewFromBeforeFormat3TakesItsRandomAnswersFromItsRows`, `aViewFromBeforeFormat3IsNotRefreshedOnceItsSourceIsRewritten`
 
 After the upgrade from 0.5.0, a view of a CSV file replaced 40 of 40 answers, and one of limited rows 20 of 20. A view of 0.3.0 lost those of any source file that was rewritten.
 Z6000: restored from a backup, which has no pieces, it replaced them all. The release's page said so, and that was all.

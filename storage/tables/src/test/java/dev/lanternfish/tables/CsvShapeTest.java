@@ -2,8 +2,10 @@ package dev.lanternfish.tables;
 
 import static dev.lanternfish.tables.Warehouse.assertFails;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.lanternfish.core.SqlState;
+import dev.lanternfish.knownbugs.KnownBug;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -112,6 +114,15 @@ class CsvShapeTest extends FileReading {
     assertThat(csv("id,word\r\r\n1,\"a\r\nb\"\r\r\n2,c\r\r\n"))
         .containsExactly("id|word", "1|a\r\nb", "2|c");
     assertThat(copyCsv("a\r\r\nb\r\r\n", 1)).containsExactly("[a]", "[b]");
+  }
+
+  @Test
+  @KnownBug(value = "Z6012", failure = "error for a cut file.* Expecting actual not to be null")
+  void aFileThatIsCutInItsLastFieldIsRefused() {
+    String whole = "id,amount\n1,1200\n2,3400\n";
+    String cut = whole.substring(0, whole.length() - 3);
+
+    assertThat(catchThrowable(() -> csv(cut))).as("the error for a cut file").isNotNull();
   }
 
   @Test

@@ -153,6 +153,20 @@ class OddGatewaysTest extends Simulated {
                     == text.length() <= 4 * gateway.contextTokens);
   }
 
+  @Test
+  @KnownBug(value = "Z6007", failure = "a third was cut.* Value.* to be an instance of.*RowFailure")
+  void aTextThatLostAThirdFailsToo() {
+    gateway.contextTokens = 2000;
+    String text = "The parcel is late. ".repeat(600);
+
+    Run job = world.job(with(rows("row", 20), text)).finish();
+
+    assertThat(job.error).isNull();
+    assertThat(job.outcomes.get(text))
+        .as("the outcome of a text of which a third was cut")
+        .isInstanceOf(Answer.RowFailure.class);
+  }
+
   /** The oracle is the server's own context. Another client has filled its cache. */
   @ParameterizedTest
   @ValueSource(ints = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})

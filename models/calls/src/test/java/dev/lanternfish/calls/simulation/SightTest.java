@@ -10,6 +10,7 @@ import dev.lanternfish.core.attachment.Medium;
 import dev.lanternfish.core.model.Answer;
 import dev.lanternfish.core.model.ModelSettings;
 import dev.lanternfish.core.model.Quota;
+import dev.lanternfish.knownbugs.KnownBug;
 import io.airlift.slice.Slice;
 import java.util.List;
 import java.util.Random;
@@ -149,6 +150,24 @@ class SightTest extends Simulated {
     assertFailed(job, SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, "vouch_for = 'image'");
     assertThat(gateway.arrivals).filteredOn(Service.Arrival::isProbeOfSight).hasSize(1 + 3);
     assertThat(rowsAt(gateway)).hasSize(20);
+  }
+
+  @Test
+  @KnownBug(value = "Z6008", failure = "the answer to row .* but was: .*I see no picture")
+  void aFailedProofWithdrawsTheAnswersSinceTheLastGoodOne() {
+    startWithARowEachHalfMinute();
+    Run job = pictures(world.job(rows("row", 50))).with(it -> it.window = 1).start();
+    world.time.run(300);
+    gateway.drops = Set.of(Medium.IMAGE);
+    gateway.writes = _ -> "I see no picture.";
+    world.time.runUntil(job::hasEnded, 3000);
+    assertFailed(job, SqlState.EXTERNAL_ROUTINE_INVOCATION_EXCEPTION, "does not see");
+
+    gateway.drops = Set.of();
+    gateway.writes = _ -> null;
+    world.time.run(600);
+
+    pictures(world.job(rows("row", 50))).finish().assertRight();
   }
 
   private void startWithARowEachHalfMinute() {

@@ -12,6 +12,7 @@ import dev.lanternfish.gateway.http.Reply;
 import dev.lanternfish.gateway.provider.Outcome;
 import dev.lanternfish.gateway.provider.Prompt;
 import dev.lanternfish.gateway.provider.Result;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -176,6 +177,23 @@ class ThoughtsTest extends ProviderFixture {
           """)
   void proseIsReadAsDeclared(@Nullable String declared, String row, String reply, String result) {
     assertThat(results(declaring(declared, SUMMARY), List.of(row), reply)).containsExactly(result);
+  }
+
+  @Test
+  @KnownBug(value = "Z6010", failure = "Expecting actual: \\[\"OFF_SCHEMA\"\\] to contain exactly")
+  void anUndeclaredModelMayAnswerWithMarkup() {
+    String reply = "<ul><li>The parcel is late.</li></ul>";
+    assertThat(results(declaring(null, SUMMARY), List.of("Where is my parcel?"), reply))
+        .containsExactly(reply);
+  }
+
+  @Test
+  @KnownBug(value = "Z6009", failure = "Expecting actual: \"in every reply\\.\" to be in")
+  void anAnswerThatQuotesTheDeclaredMarkerIsWholeOrFails() {
+    String row = "Why do I see </think> in every reply?";
+    String reply = "The writer sees </think> in every reply.";
+    assertThat(results(declaring("</think>", SUMMARY), List.of(row), reply).getFirst())
+        .isIn(reply, FAILS);
   }
 
   /** One label puts a marker in the request. */

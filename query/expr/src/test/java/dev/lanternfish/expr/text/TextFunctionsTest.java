@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
 import dev.lanternfish.core.SqlException;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -280,6 +281,13 @@ class TextFunctionsTest {
     }
     assertThat(end).isEqualTo(text.length());
     assertThatThrownBy(() -> new Chunks(text, overlap, overlap)).isInstanceOf(SqlException.class);
+  }
+
+  @Test
+  @KnownBug(value = "Z6102", failure = "actual: \"This mail looks forged\\.\" to contain")
+  void theWritersLinesAfterAPastedHeaderStay() {
+    String mail = "This mail looks forged.~~From: Bank~Date: 5 May~Subject: Card~~Block my card.";
+    assertThat(QuotedMail.strip(lines(mail))).contains("Block my card.");
   }
 
   /** At this size, work that grew with the square of a text would never end. */

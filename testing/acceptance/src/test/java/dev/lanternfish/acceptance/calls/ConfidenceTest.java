@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.within;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.cli.demo.Sql;
 import dev.lanternfish.fakemodel.Answers;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
@@ -101,6 +102,22 @@ class ConfidenceTest {
             .filter(row -> Answers.to(row.getFirst()).confidence() < 0.305)
             .count();
     assertThat(CLUSTER.gateway().stats().arrivals).isEqualTo(100 + doubtful);
+  }
+
+  @Test
+  @KnownBug(value = "Z6986", failure = "calls for ten rows.* expected: 10L but was: 20L")
+  void aboveDistinctItTellsOfTheRandomAnswerBelow() throws SQLException {
+    sql.rows(
+        "SELECT mood, ai_confidence(%1$s) FROM (SELECT DISTINCT body, %1$s AS mood FROM tickets WHERE id <= 10) d"
+            .formatted("ai_sentiment(body, model => 'warm')"));
+    assertThat(CLUSTER.gateway().stats().calls()).as("calls for ten rows").isEqualTo(10);
+  }
+
+  @Test
+  @KnownBug(value = "Z6987", failure = "a model call or subquery was left in an expression")
+  void aGroupsKeyHasOne() throws SQLException {
+    assertRight(
+        "SELECT body, ai_confidence(%1$s) FROM tickets GROUP BY body, %1$s".formatted(LABEL));
   }
 
   @Test

@@ -8,6 +8,7 @@ import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.acceptance.quota.ScriptedGateway;
 import dev.lanternfish.acceptance.quota.ScriptedGateway.Reply;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import dev.lanternfish.store.DirectoryStore;
 import dev.lanternfish.store.ObjectStore;
 import java.nio.file.Files;
@@ -353,6 +354,38 @@ class RenewedAnswersTest {
     }
     assertThat(sql.number("SELECT sum(calls) FROM system.usage WHERE user_name = 'ana'"))
         .isEqualTo(2 * ROWS);
+  }
+
+  @Test
+  @KnownBug(
+      value = "Z6405",
+      failure = "guesses that were confirmed.* but was: \\[\\[\"note 20\"\\]\\]")
+  void aViewsNewOwnerConfirmsNoGuessAtTextsThatAreClosedToThem() throws Exception {
+    sql.run(
+        """
+        ALTER MODEL m SET (share_answers = 'user'); REVOKE SELECT ON notes FROM PUBLIC;
+        CREATE USER heir PASSWORD 'a long password'""");
+    try (Sql heir = connectAs("heir")) {
+      sql.run(
+          "CREATE MATERIALIZED VIEW inherited AS SELECT count(a)::text AS guess, '' AS a FROM (%s) s"
+              .formatted(ASK));
+      sql.run("ALTER MATERIALIZED VIEW inherited OWNER TO heir");
+      heir.run("SET model_cache = 'only'");
+      try {
+        heir.run(
+            """
+            CREATE OR REPLACE MATERIALIZED VIEW inherited AS
+            SELECT guess, ai_summarize(guess, model => 'm') AS a FROM unnest(ARRAY['note 20', 'note 21']) guess""");
+      } catch (SQLException refusal) {
+        assertThat(refusal.getSQLState()).isEqualTo("42501");
+      }
+
+      assertThat(heir.rows("SELECT guess FROM inherited WHERE a <> ''"))
+          .as("guesses that were confirmed")
+          .isEmpty();
+    } finally {
+      sql.run("DROP MATERIALIZED VIEW IF EXISTS inherited; DROP USER heir");
+    }
   }
 
   @Test

@@ -6,6 +6,7 @@ import com.google.common.io.Resources;
 import dev.lanternfish.acceptance.Postgres;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.acceptance.dialect.Outcome.Scales;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
@@ -233,6 +234,17 @@ class DialectTest {
                 .formatted(spelled.get(), spelled.get(), sets.formatted(key.get(), key.get())),
             Scales.COMPARED);
       }
+      both.assertNoDifference();
+    }
+  }
+
+  @Test
+  @KnownBug(value = "Z6841", failure = "ROLLUP .* PostgreSQL: 3 rows, .* Lanternfish: 3 rows, ")
+  void anExpressionIsTheKeyOfTheFirstColumnThatComputesIt() throws Exception {
+    try (SideBySide both = connect("computed_keys")) {
+      both.compare(
+          "SELECT upper(t.area), upper(area) FROM (VALUES ('north')) t (area) GROUP BY ROLLUP (2, upper(area))",
+          Scales.COMPARED);
       both.assertNoDifference();
     }
   }

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.lanternfish.acceptance.TestCluster;
 import dev.lanternfish.acceptance.execution.RandomAnswerQueries.Generated;
 import dev.lanternfish.cli.demo.Sql;
+import dev.lanternfish.knownbugs.KnownBug;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.time.OffsetTime;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -379,6 +382,56 @@ class RandomAnswersOfViewsTest {
     assertRefused("REFRESH MATERIALIZED VIEW jokes", "model_cache = 'off'");
     assertRefused("REFRESH MATERIALIZED VIEW jokes KEEP ANSWERS", "model_cache = 'off'");
     sql.run("SET model_cache = 'off'; REFRESH MATERIALIZED VIEW jokes");
+  }
+
+  @Test
+  @KnownBug(value = "Z6988", failure = "answers that were lost.* Expecting empty but was")
+  void swappingJoinsThatDifferInARangeLosesNoAnswer() throws Exception {
+    createNotes();
+    String early = " JOIN replies e ON e.id % 3 = n.b AND e.id < 4";
+    String late = " JOIN replies l ON l.id % 3 = n.b AND l.id > 3";
+    String select = "SELECT %s AS x FROM notes n".formatted(DRAW.formatted("n.body"));
+
+    assertKeptOrRefused(select + early + late, select + late + early);
+  }
+
+  @Test
+  @KnownBug(value = "Z6988", failure = "answers that were lost.* Expecting empty but was")
+  void aNewFirstNumberInAnUnnestedListLosesNoAnswer() throws Exception {
+    String select = "SELECT %s AS x FROM ".formatted(DRAW.formatted("'Count to ' || n"));
+
+    assertKeptOrRefused(select + "unnest(ARRAY[20, 30]) n", select + "unnest(ARRAY[10, 20, 30]) n");
+  }
+
+  private void assertKeptOrRefused(String first, String second) throws SQLException {
+    sql.run(REPLACE + first);
+    List<List<String>> lost = new ArrayList<>(sql.rows("SELECT x FROM jokes"));
+    try {
+      sql.run(REPLACE + second);
+    } catch (SQLException refusal) {
+      assertThat(refusal.getSQLState()).isEqualTo("55000");
+    }
+    lost.removeAll(sql.rows("SELECT x FROM jokes"));
+    assertThat(lost).as("answers that were lost").isEmpty();
+  }
+
+  /** The session moves from a zone's late evening to another's next day, far from any midnight. */
+  @Test
+  @KnownBug(value = "Z6989", failure = "would replace the random answers .* told apart in another")
+  void aViewOfTodayAndYesterdayIsRefreshedOnTheNextDay() throws Exception {
+    int hoursAhead = Math.floorMod(33 - OffsetTime.now(ZoneOffset.UTC).getHour(), 24) - 12;
+    String zone = "SET timezone = 'Etc/GMT%+d'";
+    sql.run(zone.formatted(-hoursAhead));
+    sql.run(
+        REPLACE
+            + "SELECT day, %s AS x FROM (VALUES (current_date), (current_date - 1)) d (day)"
+                .formatted(DRAW.formatted("day::text")));
+    var today = sql.rows("SELECT * FROM jokes WHERE day = current_date");
+
+    sql.run(zone.formatted(-hoursAhead - 3));
+    sql.run("REFRESH MATERIALIZED VIEW jokes");
+
+    assertThat(sql.rows("SELECT * FROM jokes WHERE day < current_date")).isEqualTo(today);
   }
 
   @ParameterizedTest

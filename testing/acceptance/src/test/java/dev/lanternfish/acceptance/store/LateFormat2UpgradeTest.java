@@ -31,6 +31,22 @@ class LateFormat2UpgradeTest extends Format2UpgradeTest {
   }
 
   @Test
+  void aViewFromBeforeFormat3IsNotRefreshedOnceItsSourceIsRewritten() throws Exception {
+    assumeTrue(archives().equals("ab2ea7d3"), "later releases key their views' answers by row");
+    try (Sql sql = connect("admin")) {
+      long before = gateway.client().stats().tag("greeting").rowsAnswered;
+      sql.run("SET model_hedging = off; SET timezone = 'UTC'");
+      // The transaction never commits, so the other tests find the files as they were.
+      sql.run("BEGIN; UPDATE cards SET body = body WHERE id = 1");
+
+      assertThatThrownBy(() -> sql.run("REFRESH MATERIALIZED VIEW greetings"))
+          .hasFieldOrPropertyWithValue("SQLState", "55000")
+          .hasMessageContaining("an earlier release stored them only in its rows");
+      assertThat(gateway.client().stats().tag("greeting").rowsAnswered).isEqualTo(before);
+    }
+  }
+
+  @Test
   void aRestoredViewFromBeforeFormat3TakesItsRandomAnswersFromItsRows() throws Exception {
     assumeTrue(archives().equals("ab2ea7d3"), "later releases key their views' answers by row");
     try (Sql sql = connect(restored(), "admin")) {
