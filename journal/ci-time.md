@@ -90,7 +90,8 @@ These are single runs. A user is found both in class files, which alone show an 
 - `JobAlarmsTest` repeated a wake-up until it worked. By reading, the single one could come while a cancelled run's thread still lived, and a new run waits for that. A real coordinator looks again every 300 ms, and the test's does not. The test now waits for that thread, and wakes it once.
 - Z2021's four tests accepted any failed assertion. They now fail on wrong rows, and excuse only what was bought and when.
 - `AnswerStoreTest` once timed out as it waited for a merge. By reading, a merge could start during a writer's first round, without that round's segment, which then stayed alone for ten minutes. Merges now wait for the round's commit. The race was not reproduced.
-- `bench faults --defaults` leaves the result cache on and `share_answers` unset. The tests' clusters still run without that cache, since they repeat a query in order to run it.
+- A restored job of `Format4UpgradeTest` once sent two probes where one is expected, on an overloaded machine. A slow probe is sent again by design, and by reading this one may be its worker's first request. The test now makes another call first, and its assertion is unchanged.
+- `bench faults --defaults` leaves the result cache on and `share_answers` unset. With seed 7001, two workers and two coordinators, it found no violation. The tests' clusters still run without that cache, since they repeat a query in order to run it.
 
 ## Cheaper JVMs
 

@@ -61,6 +61,8 @@ class Format3UpgradeTest extends LateFormat2UpgradeTest {
     try (Sql sql = connect(restored(), "admin");
         FakeModel other = FakeModel.start(Map.of("batch_median", "10ms"))) {
       sql.run("ALTER GATEWAY nightly SET (url = '%s')".formatted(other.url()));
+      // A probe that is slow to return is sent again, and a worker's first request is slow.
+      sql.run("SELECT ai_summarize('[tag:first] request')");
 
       sql.run("RESUME JOB batched; WAIT FOR JOB batched");
 
