@@ -24,6 +24,6 @@ These are single runs on eight cores whose load from other work was 20 to 30. Th
 | 900 jobs of 200 calls all commit after | none had in 200 s | 74 s |
 | Another user's longest insert beside them | 115 s | 28 s |
 
-The last two are from before the change to bookmarks, and a run after it was cut off at its time limit. So the aim of 2 s beside 1,000 jobs has not been shown, and the bug stays open until it is. Takeovers and ticks were not timed.
+The last two are from before the change to bookmarks. After it, in one run on eight idle cores, the jobs committed after 83 s and the longest insert took 4 s. The tester's script passes, but the aim is 2 s beside 1,000 jobs, so the bug stays open. Takeovers and ticks were not timed.
 
 **Cost.** None is known. One statement is still one entry, so others wait for as long as its edit takes.
